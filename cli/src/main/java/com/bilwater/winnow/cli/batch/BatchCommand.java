@@ -149,7 +149,7 @@ public final class BatchCommand implements Callable<Integer> {
     // A cluster that rejects the batch must do so before the earlier results are moved.
     BatchRun run =
         client.startBatch(submission.getRequestId(), jobs.stream().map(JobSpec::name).toList());
-    destination.startBatch();
+    destination.startBatch(new StaleResultCheck(client, run, jobs, submission)::checkManifest);
     Map<String, JobStatus> earlierJobs = submission.listEarlierJobsByRequestId(client);
     System.err.println(
         "Submitting " + jobs.size() + " jobs with --request-id " + submission.getRequestId());

@@ -71,6 +71,10 @@ public final class SubmissionOptions {
     return Objects.requireNonNullElse(requestId, randomId);
   }
 
+  public boolean isFailedRetried() {
+    return failedRetried;
+  }
+
   public boolean isUploadForced() {
     return uploadForced;
   }

@@ -143,9 +143,10 @@ public final class BatchDirectory implements BatchOutput {
    * unresponsive initial centers may link to is only renamed until they respond.
    */
   @Override
-  public void startBatch() throws IOException {
+  public void startBatch(ManifestCheck check) throws IOException, InterruptedException {
     lock = OutputLock.lockDirectory(Files.createDirectories(path));
     OutputManifest manifest = OutputManifest.readManifest(manifestFile);
+    check.checkManifest(manifest);
     writtenFiles.loadFiles(manifest);
     for (OutputManifest.Entry entry : manifest.jobs()) {
       tablesByJobName.put(entry.name(), entry.listTables());

@@ -12,11 +12,17 @@ import java.util.stream.Stream;
 
 /** Where a batch puts its results, and {@code _MANIFEST.json} once it has ended. */
 public sealed interface BatchOutput extends Closeable permits BatchDirectory, BatchPrefix {
+  /** Throws if the batch must not replace the output that an earlier manifest describes. */
+  @FunctionalInterface
+  interface ManifestCheck {
+    void checkManifest(OutputManifest manifest) throws InterruptedException;
+  }
+
   /** Returns the jobs to submit. */
   List<JobSpec> getJobs();
 
-  /** Keeps an earlier run's output from passing for this one's. */
-  void startBatch() throws IOException;
+  /** Keeps an earlier run's output from passing for this one's, unless {@code check} throws. */
+  void startBatch(ManifestCheck check) throws IOException, InterruptedException;
 
   /** Returns false if {@link #checkInputs} must still wait for an input of {@code job}. */
   default boolean hasCheckedInputs(JobSpec job) {

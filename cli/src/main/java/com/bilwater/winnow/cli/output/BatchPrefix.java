@@ -72,8 +72,9 @@ public final class BatchPrefix implements BatchOutput {
   }
 
   @Override
-  public void startBatch() {
+  public void startBatch(ManifestCheck check) throws InterruptedException {
     Optional<StoredText> manifest = findManifestText();
+    check.checkManifest(OutputManifest.parseManifest(manifest.map(StoredText::text).orElse("")));
     try {
       deleteManifest(manifest);
       manifestWritable = true;

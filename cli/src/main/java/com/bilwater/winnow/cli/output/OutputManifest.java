@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,11 @@ public record OutputManifest(
   public static final String FILE_NAME = "_MANIFEST.json";
   static final OutputManifest EMPTY = new OutputManifest(1, "", null, List.of());
 
-  /** One job. Releases before 3.0.0 wrote no {@code tables}, and before 5.0.0 no snapshots. */
+  /**
+   * One job. Releases before 3.0.0 wrote no {@code tables}, and before 5.0.0 no snapshots.
+   *
+   * @param replacedDigests by job id, the digests of the results that this job's result replaced
+   */
   public record Entry(
       @Nullable String id,
       String name,
@@ -39,10 +44,19 @@ public record OutputManifest(
       @Nullable String digest,
       @Nullable List<Table> tables,
       @Nullable String snapshotId,
-      @Nullable Map<String, String> sideSnapshotIds) {
+      @Nullable Map<String, String> sideSnapshotIds,
+      @Nullable Map<String, String> replacedDigests) {
     public Entry {
       Objects.requireNonNull(name);
       Objects.requireNonNull(type);
+    }
+
+    /** The digest distinguishes {@code job} from another cluster's job with the same id. */
+    public boolean hasReplacedResult(JobStatus job) {
+      JobStatus.Result result = job.result();
+      return replacedDigests != null
+          && result != null
+          && result.digest().equals(replacedDigests.get(job.id()));
     }
 
     /** For an entry without {@code tables}, returns each table that the job may have had. */
@@ -174,8 +188,17 @@ public record OutputManifest(
               result == null ? null : result.digest(),
               tables,
               input == null ? null : input.snapshotId(),
-              input == null ? null : input.sideSnapshotIds()));
+              input == null ? null : input.sideSnapshotIds(),
+              result == null || status == null ? null : getReplacedDigests(status)));
     }
     return OutputOptions.formatJson(new OutputManifest(1, requestId, runId, entries)) + "\n";
+  }
+
+  private static @Nullable Map<String, String> getReplacedDigests(JobStatus status) {
+    Map<String, String> digestsByJobId = new TreeMap<>();
+    for (JobStatus.EarlierResult earlier : status.earlierResults()) {
+      digestsByJobId.put(earlier.jobId(), earlier.table().digest());
+    }
+    return digestsByJobId.isEmpty() ? null : digestsByJobId;
   }
 }

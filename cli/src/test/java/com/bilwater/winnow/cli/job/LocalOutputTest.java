@@ -370,7 +370,7 @@ class LocalOutputTest {
   }
 
   @Test
-  void checksAnUnresponsiveInputOnlyBeforeItsOwnJob() throws IOException {
+  void checksAnUnresponsiveInputOnlyBeforeItsOwnJob() throws Exception {
     Path link =
         Files.createSymbolicLink(
             directory.resolve("link"), Files.createFile(getFile("forest.csv")));
@@ -378,7 +378,7 @@ class LocalOutputTest {
     JobSpec reader = JobSpec.builder("msf", link.toString()).name("reader").build();
 
     try (BatchDirectory output = createUnresolvedOutput(forest, reader)) {
-      output.startBatch();
+      output.startBatch(_ -> {});
       output.checkInputs(forest);
       assertThatThrownBy(() -> output.checkInputs(reader))
           .hasMessageContaining("is an input of job 'reader'");
@@ -391,7 +391,7 @@ class LocalOutputTest {
   }
 
   @Test
-  void movesTheEarlierResultOfAJobWithOtherUnresponsiveCenters() throws IOException {
+  void movesTheEarlierResultOfAJobWithOtherUnresponsiveCenters() throws Exception {
     Files.createFile(getFile("caches.csv"));
     JobSpec job =
         JobSpec.builder("kmeans", "/mount/viewers")
@@ -400,7 +400,7 @@ class LocalOutputTest {
             .build();
 
     try (BatchDirectory output = createUnresolvedOutput(job)) {
-      output.startBatch();
+      output.startBatch(_ -> {});
     }
 
     assertThat(getFile("caches.csv")).doesNotExist();
@@ -435,7 +435,7 @@ class LocalOutputTest {
   }
 
   @Test
-  void keepsEveryFileThatAnUnreadableInputMayLinkTo() throws IOException {
+  void keepsEveryFileThatAnUnreadableInputMayLinkTo() throws Exception {
     assertThat(runBatch("1", FOREST, CACHES)).isZero();
     Files.createSymbolicLink(directory.resolve("mount"), Path.of("mount"));
     JobSpec job =
@@ -446,7 +446,7 @@ class LocalOutputTest {
 
     try (var output =
         new BatchDirectory(outputDirectory, ResultFormat.CSV, List.of(job), InputMatcher::new)) {
-      output.startBatch();
+      output.startBatch(_ -> {});
       output.checkInputs(job);
     }
     assertThat(getFile("caches.csv")).hasContent("result of 1/caches");
@@ -456,7 +456,7 @@ class LocalOutputTest {
   }
 
   @Test
-  void keepsInitialCentersBehindAnUnresponsiveLink() throws IOException {
+  void keepsInitialCentersBehindAnUnresponsiveLink() throws Exception {
     Path link =
         Files.createSymbolicLink(
             directory.resolve("link"), Files.writeString(getFile("caches.csv"), "centers"));
@@ -468,7 +468,7 @@ class LocalOutputTest {
             .build();
 
     try (BatchDirectory output = createUnresolvedOutput(job)) {
-      output.startBatch();
+      output.startBatch(_ -> {});
       output.checkInputs(job);
     }
 
@@ -491,7 +491,7 @@ class LocalOutputTest {
     JobStatus status = cluster.createClient().getJob("1");
 
     try (BatchDirectory output = createUnresolvedOutput(forest, reader)) {
-      output.startBatch();
+      output.startBatch(_ -> {});
       output.downloadResult(cluster.createClient(), forest, status);
       assertThatThrownBy(() -> output.checkInputs(reader))
           .hasMessageContaining("choose another --output");
@@ -502,7 +502,7 @@ class LocalOutputTest {
   }
 
   @Test
-  void hungInputDoesNotHideTheCentersOfAnyJob() throws IOException {
+  void hungInputDoesNotHideTheCentersOfAnyJob() throws Exception {
     Path link =
         Files.createSymbolicLink(
             directory.resolve("link"), Files.createFile(getFile("caches.assignments.csv")));
@@ -526,7 +526,7 @@ class LocalOutputTest {
                 input.startsWith("/mount/")
                     ? InputMatcher.createUnresolved(input)
                     : new InputMatcher(input))) {
-      output.startBatch();
+      output.startBatch(_ -> {});
     }
 
     assertThat(listFiles())

@@ -7,6 +7,7 @@ import com.bilwater.winnow.systemtest.cli.CommandRunner.Execution;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -166,10 +167,57 @@ class BackupIT {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 1379: the backup has no trace of the replacement",
+      value = "Bug 1379: neither the backup nor the output of run records the replacement",
       withExceptions = AssertionError.class)
   void returnsNoResultThatWasReplacedAfterTheBackup() throws Exception {
     assertThat(repeatLostReplacement(false)).contains("7,8,2.5");
+  }
+
+  @Test
+  void keepsBatchOutputOfAReplacementAfterTheBackup() throws Exception {
+    CommandRunner runner = CommandRunner.create(directory);
+    runner.runWinnow(
+        0, "cluster up cluster --workers 2 --coordinators 1 --worker-option warm-up=false");
+    try {
+      Files.writeString(
+          directory.resolve("night.json"),
+          "{\"jobs\": [{\"name\": \"forest\", \"type\": \"msf\", \"input\": \"edges.csv\"}]}");
+      String batch = "batch night.json --output out --request-id night --cluster cluster";
+      String retry = batch + " --retry-failed";
+      Path source = directory.resolve("edges.csv");
+      Path manifest = directory.resolve("out/_MANIFEST.json");
+      Files.writeString(source, "source,target,weight\n7,8,1.5\n");
+      runner.runWinnow(0, batch);
+      runner.runWinnow(0, "cluster backup catalog.backup --cluster cluster");
+      Files.writeString(source, "source,target,weight\n7,8,22.5\n");
+      runner.runWinnow(0, retry);
+      Files.delete(source);
+      runner.runWinnow(0, batch);
+      String expectedManifest = Files.readString(manifest);
+      runner.runWinnow(0, "cluster down cluster");
+      Files.move(directory.resolve("cluster/data/coordinator-0"), directory.resolve("old-data"));
+      runner.runWinnow(
+          0,
+          "cluster up cluster --coordinator-option restore=" + directory.resolve("catalog.backup"));
+
+      for (String repetition : List.of(batch, retry)) {
+        assertThat(runner.runWinnow(1, repetition).readStderr()).contains("replaced job 1");
+        assertThat(directory.resolve("out/forest.csv")).content().contains("7,8,22.5");
+        assertThat(manifest).hasContent(expectedManifest);
+      }
+
+      // In another cluster's manifest, job 1 has another digest.
+      Files.writeString(
+          Files.createDirectory(directory.resolve("other")).resolve("_MANIFEST.json"),
+          expectedManifest.replace("\"1\": \"", "\"1\": \"0"));
+      runner.runWinnow(0, batch.replace("--output out", "--output other"));
+
+      Files.writeString(source, "source,target,weight\n7,8,333.5\n");
+      runner.runWinnow(0, retry);
+      assertThat(directory.resolve("out/forest.csv")).content().contains("7,8,333.5");
+    } finally {
+      runner.runWinnow(0, "cluster down cluster");
+    }
   }
 
   /**
