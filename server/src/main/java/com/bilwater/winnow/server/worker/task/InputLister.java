@@ -245,14 +245,10 @@ final class InputLister {
     try {
       return tables.listFiles(request.location(), maxBytes);
     } catch (WinnowException failure) {
-      boolean emptyTable =
-          failure.getCode() == ErrorCode.INPUT_INCOMPLETE && tables.getSnapshot() != null;
-      if (emptyTable
-          || (failure.getCode() == ErrorCode.INPUT_NOT_FOUND
-              && !request.recordedDisks().isEmpty())) {
-        return List.of();
+      if (failure.getCode() != ErrorCode.INPUT_NOT_FOUND || request.recordedDisks().isEmpty()) {
+        throw failure;
       }
-      throw failure;
+      return List.of();
     }
   }
 
