@@ -162,7 +162,7 @@ public final class OfferLister {
 
   private UploadOffer.@Nullable Selection digestSelectedFiles(List<InputFile> files) {
     List<InputFile> selected = RowSelection.selectOfferedFiles(spec, files);
-    return selected.isEmpty()
+    return files.isEmpty() || RowSelection.parseUnsealedSelection(spec).conditions().isEmpty()
         ? null
         : FileSetDigest.ofOffer(selected, sumChangeTimes(selected)).toSelection();
   }

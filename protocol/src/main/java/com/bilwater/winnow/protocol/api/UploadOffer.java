@@ -118,7 +118,7 @@ public record UploadOffer(
 
   /** Returns the sum that the workers' files, or those of the selected partitions, must have. */
   public @Nullable Long getRequiredChangeTimeSum() {
-    return selection == null ? changeTimeSum : selection.changeTimeSum;
+    return selection == null || selection.fileCount == 0 ? changeTimeSum : selection.changeTimeSum;
   }
 
   /** Returns the offer for the side input {@code name}. */

@@ -94,6 +94,32 @@ class ExcludedPartitionIT {
     assertOnlySelectedPartitionsAreCompared("", " --upload");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --upload"})
+  void replacesNoUnchangedJobForAnotherCondition(String options) throws Exception {
+    writePartition("d1", "1,2,5");
+    writePartition("d2", "2,3,5");
+    String run =
+        "run msf --input %s --output %1$s.csv --request-id %1$s%s --where day="
+            .formatted(name, options);
+    runJob(run + "d1");
+
+    assertThat(runOnCluster(1, run + "d2 --retry-failed").readStdout())
+        .contains("REQUEST_ID_CONFLICT");
+  }
+
+  @Test
+  void attachesAfterTheSelectedPartitionOfAnUploadIsDeleted() throws Exception {
+    writePartition("d1", "1,2,5");
+    writePartition("d2", "2,3,5");
+    String jobId = submitJob("upload");
+
+    Files.delete(directory.resolve(name + "/day=d1/0.csv"));
+
+    assertThat(submitJob("upload")).isEqualTo(jobId);
+    assertThat(submitJob("python")).isEqualTo(jobId);
+  }
+
   /** Returns the job id, or the error code of the Python client. */
   private String submitJob(String client) throws Exception {
     Path input = directory.resolve(name);

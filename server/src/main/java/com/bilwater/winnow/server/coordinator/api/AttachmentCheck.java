@@ -6,6 +6,7 @@ import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.core.job.FileSelection;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.WorkerPartMode;
+import com.bilwater.winnow.formats.schema.RowSelection;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.SubmitRequest;
 import com.bilwater.winnow.protocol.api.UploadOffer;
@@ -101,12 +102,16 @@ final class AttachmentCheck {
         UploadOffer.SideOffer side = offer.getSideOffer(name);
         sideOffers.put(name, FileSetDigest.ofOffer(side.files(), side.changeTimeSum()));
       }
+      // A replacement may have other conditions, whose files say nothing about those of the job.
+      boolean sameConditions =
+          RowSelection.parseUnsealedSelection(request.job())
+              .equals(RowSelection.parseUnsealedSelection(job.submission().spec()));
       return Optional.of(
           new Attachment(
               job.id(),
               submissionId,
               FileSetDigest.ofOffer(offer.files(), offer.changeTimeSum()),
-              offer.selection(),
+              sameConditions ? offer.selection() : null,
               sideOffers,
               offer.failure(),
               request.filesWithheld(),
@@ -368,8 +373,10 @@ final class AttachmentCheck {
         && recorded != null
         && recorded.selectedDigest() != null
         && attachment.selectedOffer() != null) {
-      return SourceComparison.compareFiles(
-          recorded.selectedDigest(), FileSetDigest.ofSelection(attachment.selectedOffer()));
+      return attachment.selectedOffer().fileCount() == 0
+          ? compareSharedInput(location, selection, recorded, !location.contains("://"))
+          : SourceComparison.compareFiles(
+              recorded.selectedDigest(), FileSetDigest.ofSelection(attachment.selectedOffer()));
     }
     if (recorded != null
         && recorded.selectedDigest() != null

@@ -118,10 +118,10 @@ record Submission(
         "upload.change_times",
         "a list of " + times.size() + " values",
         "one integer for each of the " + files.size() + " files");
-    List<InputFile> selected = RowSelection.selectOfferedFiles(spec, files);
-    if (selected.isEmpty()) {
+    if (RowSelection.parseUnsealedSelection(spec).conditions().isEmpty()) {
       return null;
     }
+    List<InputFile> selected = RowSelection.selectOfferedFiles(spec, files);
     Set<InputFile> selectedSet = new HashSet<>(selected);
     long sum =
         IntStream.range(0, files.size())
