@@ -1,6 +1,6 @@
 # Bug 571: The manual has errors and contradictions
 
-Found by a model tester, and by a model that listed the promises. It is open.
+Found by a model tester, and by a model that listed the promises.
 
 ## Symptom
 
@@ -8,7 +8,7 @@ Sixteen statements were wrong or incomplete, sixteen pairs contradicted each oth
 
 ## Fix
 
-The pages that they name have since been [rewritten](../../manual.md), and each fix corrects its own sentences. The two lists have not been checked against the new pages.
+The pages that they name have since been [rewritten](../../manual.md), and each fix corrects its own sentences. A model then compared both lists with the new pages, and corrected what was left.
 
 ## Tests
 
