@@ -13,3 +13,6 @@ A difference or a change returns the job to its wait. Otherwise the reader's ref
 
 **Cost.** A waiting job reads a malformed export once more before its refusal. While a part stays unparsable, each listing by the workers repeats the reads, with a delay that doubles up to a minute. A client uploads unchanged files only once.
 A job that does not wait, or whose seal has no checksums, is still refused with the reader's reason.
+
+**Bug 1443,** found by a model tester of that fix. If a part's only holder was paused or restarted during the comparison, the reader's refusal stood. It now needs a compared copy of every part, and otherwise the job waits again.
+`SourceScenarioTest.waitsIfTheOnlyHolderFallsSilentWhileItsSealIsVerified` failed before.

@@ -534,6 +534,25 @@ class SourceScenarioTest {
     assertThat(countWaits()).isZero();
   }
 
+  @Test
+  void waitsIfTheOnlyHolderFallsSilentWhileItsSealIsVerified() {
+    SimulatedInput input = createAwaitedPart(SimulatedInput.Location.WORKERS, 1);
+    SimulatedWorker holder = cluster.getWorker(addresses.getLast());
+    input.setHolders(List.of(holder.address));
+    rejectLoads(input, ErrorCode.INPUT_MALFORMED);
+    cluster.launchListener =
+        (_, attempt) -> {
+          if (attempt.work() instanceof TaskWork.ChecksumSplits) {
+            loop.scheduleAction(0, holder::killProcess);
+          }
+        };
+    submitJob(input).allowedRefusals.addAll(List.of(ErrorCode.INPUT_NOT_READY, ErrorCode.INPUT_MALFORMED));
+    loop.advanceTime(60_000);
+
+    assertThat(getJob().getState()).isEqualTo(JobState.LOADING);
+    assertThat(getJob().events()).anyMatch(event -> event.message().contains("a silent worker's parts"));
+  }
+
   /** Returns one part whose sealed checksum is 0. */
   private SimulatedInput createAwaitedPart(SimulatedInput.Location location, int holderCount) {
     SimulatedInput input = new SimulatedInput(cluster, location, 1000, 1, 16);

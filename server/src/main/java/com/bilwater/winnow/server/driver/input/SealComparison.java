@@ -12,6 +12,7 @@ import com.bilwater.winnow.server.driver.schedule.TaskScheduler;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import com.bilwater.winnow.stores.source.RangeChecksum;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,8 @@ public final class SealComparison {
   private final SealVerifier verifier = new SealVerifier();
   private final SourceLoader loader;
   private final WinnowException refusal;
+  private final List<List<SourcePart>> copiesByPart;
+  private final Map<SourcePart, Long> comparedBytesByCopy = new HashMap<>();
 
   /** Starts to checksum every responsive copy of the parts of {@code loader}. */
   public SealComparison(
@@ -39,9 +42,13 @@ public final class SealComparison {
     SourceSet sources = loader.getSources().removeChangeTimes();
     long taskBytes = Math.max(MIN_TASK_BYTES, sources.countBytes() / Math.max(1, slotCount));
     Map<List<WorkerState>, List<SourcePart>> copiesByHolders = new LinkedHashMap<>();
-    sources.parts().stream()
-        .filter(SourcePart::isChecksummed)
-        .flatMap(part -> listDistinctCopies(part).stream())
+    copiesByPart =
+        sources.parts().stream()
+            .filter(SourcePart::isChecksummed)
+            .map(SealComparison::listDistinctCopies)
+            .toList();
+    copiesByPart.stream()
+        .flatMap(List::stream)
         .forEach(
             copy ->
                 copiesByHolders.computeIfAbsent(copy.holders(), _ -> new ArrayList<>()).add(copy));
@@ -102,6 +109,7 @@ public final class SealComparison {
   private void addChecksums(List<SourceSet.FileRange> ranges, long[] checksums) {
     List<Integer> terms = new ArrayList<>();
     for (SourceSet.FileRange range : ranges) {
+      comparedBytesByCopy.merge(range.part(), range.end() - range.start(), Long::sum);
       terms.add(
           RangeChecksum.shiftChecksum(
               (int) checksums[terms.size()], range.part().file().sizeBytes() - range.end()));
@@ -111,7 +119,7 @@ public final class SealComparison {
 
   /**
    * Returns only while tasks are pending. Throws {@code INPUT_NOT_READY} if a part differs from its
-   * seal or has changed, and otherwise the reader's refusal.
+   * seal, has changed or has only silent holders, and otherwise the reader's refusal.
    */
   public void throwIfFinished() {
     verifier.requireSealedContent();
@@ -124,8 +132,15 @@ public final class SealComparison {
       }
     }
     if (stage.tasks.stream().allMatch(task -> task.isFinished() || isHolderSilent(task))) {
-      throw refusal;
+      throw copiesByPart.stream().allMatch(copies -> copies.stream().anyMatch(this::isCompared))
+          ? refusal
+          : SuccessMarker.createNotReady(
+              "a silent worker's parts of %s, to compare them with their seal".formatted(loader.getLocator().getLocation()));
     }
+  }
+
+  private boolean isCompared(SourcePart copy) {
+    return comparedBytesByCopy.getOrDefault(copy, 0L) >= copy.file().sizeBytes();
   }
 
   private static boolean isHolderSilent(Task task) {
