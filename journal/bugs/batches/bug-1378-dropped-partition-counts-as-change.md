@@ -1,4 +1,4 @@
-# Bug 1378: a table's dropped partition counts as a change
+# Bug 1378: a table's dropped partition counts as a change (open)
 
 **Found by** the model tester of bug 1032.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A snapshot without a selected file is `INPUT_INCOMPLETE`, which the comparison takes for a change.
 
-**Fix.** The worker digests such a snapshot as no files, as it does for a directory.
+**A fix that was undone (e1f69156).** The worker digested such a snapshot as no files, as it does for a directory. A model tester then updated an Iceberg table so that no row matched.
+Its files are also pruned by their bounds, so it counted as gone, and the repetition returned the stale result (bug 1425). That is worse than this refusal.
 
-**Test.** `ResubmissionIT.attachesAfterTheSelectedPartitionOfATableIsDropped`.
+**Not tried.** Counting the table as gone only if no file was pruned by its bounds.
+
+**Test.** `ResubmissionIT.attachesAfterTheSelectedPartitionOfATableIsDropped` is expected to fail.

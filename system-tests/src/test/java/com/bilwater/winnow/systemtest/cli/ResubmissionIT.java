@@ -358,6 +358,9 @@ class ResubmissionIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 1378: a table without selected files may also have been updated",
+      withExceptions = AssertionError.class)
   void attachesAfterTheSelectedPartitionOfATableIsDropped() throws Exception {
     copyTable();
     String run =
