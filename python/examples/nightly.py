@@ -48,7 +48,7 @@ def require_separate_outputs(entries: list[dict[str, Any]], input_directory: Pat
                 if (reader is not entry or key not in EARLIER_RESULT_KEYS) and matcher.can_select(aliases):
                     sys.exit(f"Job '{reader.get('name')}' reads {location} of job '{name}'; give it a copy")
         output = stem + suffix
-        if "://" not in output and starts_from_output(entry, input_directory, output) and is_renamed_file_an_input(Path(output), inputs):
+        if "://" not in output and starts_from_output(entry, input_directory, output) and is_renamed_file_an_input(Path(output), inputs, default=False):
             sys.exit(f"A job reads {output}.previous, which a failure of job '{name}' would replace; rename that file")
     return inputs
 

@@ -11,6 +11,7 @@ from typing import Any
 from unittest.mock import Mock, patch
 
 from winnow import Client, WinnowError
+from winnow.tables import is_renamed_file_an_input
 from winnow.transport import Transport
 
 
@@ -88,6 +89,10 @@ class NightlyTest(unittest.TestCase):
     def test_refuses_an_input_that_a_failed_night_would_replace(self) -> None:
         with self.assertRaisesRegex(SystemExit, "out/1/caches.csv.previous"):
             self.count_submissions({"candidates": "out/1/caches.csv.previous"})
+
+    def test_refuses_no_night_for_the_unknown_links_of_another_input(self) -> None:
+        matcher = Mock(can_select=Mock(side_effect=WinnowError("INPUT_UNRESPONSIVE", "injected")))
+        self.assertFalse(is_renamed_file_an_input(Path("/out/a.csv"), [matcher], default=False))
 
     def test_accepts_a_start_from_the_own_result(self) -> None:
         self.assertEqual(self.count_submissions({}), 2)

@@ -138,14 +138,17 @@ def delete_renamed_tables(primary_file: Path, inputs: Sequence[InputMatcher]) ->
             _get_renamed_file(file).unlink(missing_ok=True)
 
 
-def is_renamed_file_an_input(file: Path, inputs: Sequence[InputMatcher]) -> bool:
-    """An input that selects both names reads whichever of them the result has."""
+def is_renamed_file_an_input(file: Path, inputs: Sequence[InputMatcher], default: bool = True) -> bool:
+    """Returns whether an input selects the renamed name, but not file itself. default applies to an input with unknown links."""
     aliases, renamed_aliases = list_aliases(file), list_aliases(_get_renamed_file(file))
-    try:
-        return any(matcher.can_select(renamed_aliases) and not matcher.can_select(aliases) for matcher in inputs)
-    except WinnowError:
-        # The links of an unresponsive input may lead to that file.
-        return True
+
+    def is_selected(matcher: InputMatcher) -> bool:
+        try:
+            return matcher.can_select(renamed_aliases) and not matcher.can_select(aliases)
+        except WinnowError:
+            return default
+
+    return any(map(is_selected, inputs))
 
 
 def _list_files(primary_file: Path) -> list[Path]:

@@ -9,3 +9,5 @@
 **Fix.** The check consults every disk, unless the recorded mount is still in place. The listing also tests the real path of the link itself.
 
 **Tests.** `DiskChangesTest.findsAnExposedLinkToAnotherDisk` and a case of `DiskInspectorTest.reportsThePartsInPlaceOfAnEarlierDisk` failed without the fix.
+
+**Bug 1453,** found by a model tester of that fix. An intact disk that was mounted below the replaced one, and had gained a part, refused the replacement. The check now skips disks below the lost mount point, whose files it cannot have hidden.

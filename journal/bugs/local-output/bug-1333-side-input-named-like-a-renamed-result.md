@@ -12,3 +12,4 @@
 
 **Bugs 1413, 1414 and 1417,** found by a model tester of that fix. If the job of `NAME.csv` starts from its own result, a failed night still renamed that over the other input, and a rerun of `nightly.py` then overwrote that input; both clients now refuse such a manifest.
 A glob that selects both names was no longer renamed back, which refused later nights; only an input that selects the renamed name alone now counts. `LocalOutputTest` has a case for each, which failed before.
+That refusal also applied if another job's mount did not respond (bug 1452); unknown links now only keep a file from being deleted or replaced.

@@ -467,6 +467,8 @@ class RowConditionTest {
         "2027-01-01--23-30-00_EST",
         "2027-01-01-23 EST",
         "2027-01-01 EST 23:30",
+        "2027-01-01_backup_23-30-00_est",
+        "2027-01-02 030 JST",
         "2027-01-02+01:00"
       })
   void refusesATimeWhoseZoneResemblesALabel(String value) {
@@ -513,6 +515,12 @@ class RowConditionTest {
         " Fri HH:30",
         " (HH:30)",
         "_001_baseline",
+        "_backup_HH-30-00",
+        " Friday HH:30",
+        " GMT HH:30",
+        "_ip-HH-20-30-40",
+        "_gw-172.HH.10.23",
+        "_probeHH:8080",
         "-HH34abc",
         "-HH-hotfix",
         "_1_retry",

@@ -25,11 +25,18 @@ final class TextComparison {
   /** The hour after a date. A single digit, or a number after a hyphen, may be a mere counter. */
   private static final Pattern HOUR =
       Pattern.compile(
-          "(?i)(?:[T_, ]++(?:at )?(?!0[0-9]{2}(?![0-9]))|.(?=[0-9]{1,2}(?::|[-._h]?[0-9]{2}|"
-              + " [a-z]))(?!0[0-9]{2}(?![0-9]))"
-              // An unmistakable clock may follow any text.
-              + "|.*?[^0-9](?=[0-9]{1,2}:[0-9]{2}|[0-9]{2}(?:[-._][0-9]{2}){2}(?![0-9])))"
+          "(?i)(?:[T_, ]++(?:at )?|.(?=[0-9]{1,2}(?::|[-._h]?[0-9]{2}| [a-z])))"
+              + "(?!0[0-9]{2}(?![0-9 ]))"
               + "([01][0-9]|2[0-4]|[0-9](?=[:h]|[-._]?[0-9]{2}(?![0-9])| ?[ap]\\.?m))");
+
+  /** A time of day after a label. A port, or four numbers as in an IP address, are none. */
+  private static final Pattern LATE_CLOCK =
+      Pattern.compile(
+          "(?<![0-9])(?<![0-9][-._])(?:[01]?[0-9]|2[0-3])"
+              + "(?::[0-5][0-9]|([-._])[0-5][0-9]\\1[0-5][0-9](?!\\1[0-9]{1,3}(?![0-9])))(?![0-9])");
+
+  private static final Pattern ZONE_NAME =
+      Pattern.compile("(?<![A-Z])(?:[A-Z]{1,2}[SD]T|[CEW]ET)(?![A-Z])");
 
   /** Digits with one separator, with units as in {@code 12h30}, or with neither. */
   private static final String CLOCK =
@@ -54,7 +61,7 @@ final class TextComparison {
   /** A time of day in UTC or, if it has the group {@code offset}, possibly behind UTC. */
   private static final Pattern UTC_TIME =
       Pattern.compile(
-          "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun|[\\W_T&&[^+]]|at )++%s)?(?:%s)*+(?<offset>-[0-9][-:0-9]*+)?"
+          "(?i)(?:(?:[\\W_T&&[^+]]|at )++%s)?(?:%s)*+(?<offset>-[0-9][-:0-9]*+)?"
               .formatted(CLOCK, NEUTRAL_SUFFIX));
 
   private static final Pattern AFTERNOON = Pattern.compile("(?i)(?<![a-z])p(?:\\.?m)?(?![a-z])");
@@ -322,9 +329,15 @@ final class TextComparison {
     }
     String time = text.substring(DATE_LENGTH);
     long days = date.subtract(seconds).longValue() / TimeUnit.DAYS.toSeconds(1);
-    Matcher clock = HOUR.matcher(time);
-    if (condition.hasLegacyRules() || days < -1 || days > 0 || !clock.lookingAt()) {
+    if (condition.hasLegacyRules() || days < -1 || days > 0) {
       return true;
+    }
+    Matcher clock = HOUR.matcher(time);
+    if (!clock.lookingAt()) {
+      time = removeLabel(time);
+      if (!clock.reset(time).lookingAt()) {
+        return true;
+      }
     }
     int hour = Integer.parseInt(clock.group(1));
     Matcher utcTime = UTC_TIME.matcher(time);
@@ -336,6 +349,16 @@ final class TextComparison {
     return utcTime.matches()
         ? acceptsOrder(0) == acceptsOrder(1) || !MIDNIGHT.matcher(time).matches()
         : hour > MAX_HOURS_AHEAD_OF_UTC;
+  }
+
+  /** Returns the time of day after a label, followed by the label's zone, or else "". */
+  private static String removeLabel(String text) {
+    Matcher clock = LATE_CLOCK.matcher(text);
+    if (!clock.find()) {
+      return "";
+    }
+    Matcher zoneName = ZONE_NAME.matcher(text).region(0, clock.start());
+    return " " + text.substring(clock.start()) + (zoneName.find() ? " " + zoneName.group() : "");
   }
 
   private boolean acceptsOrder(int order) {

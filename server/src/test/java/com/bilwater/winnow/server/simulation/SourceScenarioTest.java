@@ -546,11 +546,14 @@ class SourceScenarioTest {
             loop.scheduleAction(0, holder::killProcess);
           }
         };
-    submitJob(input).allowedRefusals.addAll(List.of(ErrorCode.INPUT_NOT_READY, ErrorCode.INPUT_MALFORMED));
+    submitJob(input)
+        .allowedRefusals
+        .addAll(List.of(ErrorCode.INPUT_NOT_READY, ErrorCode.INPUT_MALFORMED));
     loop.advanceTime(60_000);
 
     assertThat(getJob().getState()).isEqualTo(JobState.LOADING);
-    assertThat(getJob().events()).anyMatch(event -> event.message().contains("a silent worker's parts"));
+    assertThat(getJob().events())
+        .anyMatch(event -> event.message().contains("a silent worker's parts"));
   }
 
   /** Returns one part whose sealed checksum is 0. */

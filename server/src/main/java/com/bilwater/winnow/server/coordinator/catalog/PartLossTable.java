@@ -108,9 +108,14 @@ public final class PartLossTable {
     for (Map.Entry<String, DiskParts> entry : listing.partsByDisk().entrySet()) {
       String disk = entry.getKey();
       DiskParts successor = current.partsByDisk().get(disk);
-      // An exposed link counts for the disk of its target, which may be any.
+      // An exposed link counts for the disk of its target, which may be any that is not mounted
+      // below the lost one.
       if ((successor == null || successor.mountId() != entry.getValue().mountId())
           && current.partsByDisk().entrySet().stream()
+              .filter(
+                  parts ->
+                      !parts.getKey().startsWith(disk.endsWith("/") ? disk : disk + "/")
+                          || parts.getKey().equals(disk))
               .anyMatch(
                   parts ->
                       parts

@@ -135,7 +135,8 @@ public final class SealComparison {
       throw copiesByPart.stream().allMatch(copies -> copies.stream().anyMatch(this::isCompared))
           ? refusal
           : SuccessMarker.createNotReady(
-              "a silent worker's parts of %s, to compare them with their seal".formatted(loader.getLocator().getLocation()));
+              "a silent worker's parts of %s, to compare them with their seal"
+                  .formatted(loader.getLocator().getLocation()));
     }
   }
 

@@ -394,6 +394,18 @@ class DiskChangesTest {
   }
 
   @Test
+  void findsNoExposedFileOnAnIntactDiskBelowAReplacedOne() {
+    changeMillis = -1;
+    registerMounts(Map.of("/data/disk1", 7L, "/data/disk1/inner", 6L));
+    var recorded = listParts("/data/disk1/a", "/data/disk1/inner/b");
+    earlierDiskHashes = Set.of(DiskParts.hashDisk("/data/disk1"));
+    registerMounts(Map.of("/data/disk1", 8L, "/data/disk1/inner", 6L));
+    var current = listParts("/data/disk1/inner/b", "/data/disk1/inner/late");
+
+    assertThat(catalog.getPartLosses().findDiskWithExposedFiles(recorded, 0, current)).isNull();
+  }
+
+  @Test
   void findsAnExposedLinkToAnotherDisk() {
     registerMounts(Map.of("/data/disk1", 7L, "/data/disk2", 6L));
     var recorded = listParts("/data/disk1/a");
