@@ -11,4 +11,4 @@ Its files are also pruned by their bounds, so it counted as gone, and the repeti
 
 **Not tried.** Counting the table as gone only if no file was pruned by its bounds.
 
-**Test.** `ResubmissionIT.attachesAfterTheSelectedPartitionOfATableIsDropped` is expected to fail.
+**Test.** `ExcludedPartitionIT.attachesAfterTheSelectedPartitionOfATableIsDropped` is expected to fail.

@@ -16,3 +16,5 @@ With `--retry-failed`, a submission first compares the input, and a changed inpu
 **Open.** `run` and the client libraries write no manifest, so their output equals any other file. `earlier_results` omits a result with an empty `changes` table. A later batch that fails or is killed moves the manifest away.
 
 **Tests.** `BackupIT.keepsBatchOutputOfAReplacementAfterTheBackup`. `BackupIT.returnsNoResultThatWasReplacedAfterTheBackup` uses `run`, and is expected to fail.
+
+**Bugs 1454 and 1455,** found by a model tester of that fix. It also refused `--retry-failed` with another location or option, and a replacement whose tables equal the earlier ones. Neither can return a stale result, so both pass now.

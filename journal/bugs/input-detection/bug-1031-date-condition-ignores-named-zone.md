@@ -29,4 +29,4 @@ Eleven pairs in `RowConditionTest`, and its `refusesATimeWhoseZoneResemblesALabe
 **Bugs 1411 and 1412,** found by a model tester of that rule. A time after an unlisted separator, as in `2027-01-07 - 23:30:00 -0500`, still passed for UTC; an unmistakable clock now counts after any text.
 Common extensions such as `.bz2`, and counters such as `-0001`, were refused; they are now neutral. Eleven new cases of `RowConditionTest` failed before.
 That fix refused labels with an address, a port or a time without a suffix, such as `2027-01-08_backup_02-00-00` (bug 1451). Only a valid clock counts now, and a label before it only if it has a zone's abbreviation.
-A time without separators after a label, as in `2027-01-07 Thu 2330 EST`, cannot be told from a counter, so that value is compared by its date.
+Digits without separators after a label are a time only before such an abbreviation or an offset, as in `2027-01-07 Thu 2330 EST`; otherwise they cannot be told from a counter.

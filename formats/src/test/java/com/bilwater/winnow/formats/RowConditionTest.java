@@ -467,6 +467,8 @@ class RowConditionTest {
         "2027-01-01--23-30-00_EST",
         "2027-01-01-23 EST",
         "2027-01-01 EST 23:30",
+        "2027-01-01 Fri 2330 EST",
+        "2027-01-01_backup_233000-0500",
         "2027-01-01_backup_23-30-00_est",
         "2027-01-02 030 JST",
         "2027-01-02+01:00"
@@ -515,6 +517,7 @@ class RowConditionTest {
         " Fri HH:30",
         " (HH:30)",
         "_001_baseline",
+        "_build_HH30_retry",
         "_backup_HH-30-00",
         " Friday HH:30",
         " GMT HH:30",

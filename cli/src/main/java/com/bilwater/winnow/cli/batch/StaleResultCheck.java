@@ -52,8 +52,9 @@ record StaleResultCheck(
       return false;
     } catch (WinnowException e) {
       return switch (e.getCode()) {
-        case INPUT_CHANGED -> true;
-        case OUTPUT_CHANGED, REQUEST_ID_CONFLICT -> false;
+        // A submission with other options cannot attach to that job either.
+        case INPUT_CHANGED, REQUEST_ID_CONFLICT -> true;
+        case OUTPUT_CHANGED -> false;
         default -> throw e;
       };
     }

@@ -51,12 +51,19 @@ public record OutputManifest(
       Objects.requireNonNull(type);
     }
 
-    /** The digest distinguishes {@code job} from another cluster's job with the same id. */
+    /**
+     * Returns whether this entry replaced {@code job} with other tables. The digest distinguishes
+     * that job from another cluster's with the same id.
+     */
     public boolean hasReplacedResult(JobStatus job) {
       JobStatus.Result result = job.result();
       return replacedDigests != null
           && result != null
-          && result.digest().equals(replacedDigests.get(job.id()));
+          && result.digest().equals(replacedDigests.get(job.id()))
+          && !listTables().stream()
+              .map(Table::digest)
+              .toList()
+              .equals(result.tables().stream().map(JobStatus.Table::digest).toList());
     }
 
     /** For an entry without {@code tables}, returns each table that the job may have had. */

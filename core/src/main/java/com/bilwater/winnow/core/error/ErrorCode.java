@@ -67,8 +67,9 @@ public enum ErrorCode {
       "Start or undrain workers, or remove those that stay down. Check that `machine-id` differs"
           + " between machines."),
   INSUFFICIENT_DISK(
-      "The job's planned space exceeds the cluster's, its result does not fit on 3 machines, or the"
-          + " disks stayed full for `wait-timeout`.",
+      "The job's planned space exceeds the cluster's, its result does not fit on 3 machines, the"
+          + " disks stayed full before its acceptance or blocked every active job, or the leader"
+          + " has no room for a backup.",
       "Delete old jobs, raise `max-disk`, add workers, or drain the full ones."),
   INPUT_LOST(
       "No replica of an input block was reachable for `wait-timeout`, and its source is gone or has"

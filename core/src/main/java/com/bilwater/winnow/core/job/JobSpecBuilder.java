@@ -146,7 +146,7 @@ public final class JobSpecBuilder {
     return this;
   }
 
-  /** Lets an export that a job of this name consumed in another batch end the wait for input. */
+  /** Lets an export that an earlier batch has consumed end the wait for input. */
   public JobSpecBuilder reuseInput(boolean reuseInput) {
     this.reuseInput = reuseInput;
     return this;

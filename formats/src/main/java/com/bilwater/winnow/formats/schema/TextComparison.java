@@ -29,14 +29,20 @@ final class TextComparison {
               + "(?!0[0-9]{2}(?![0-9 ]))"
               + "([01][0-9]|2[0-4]|[0-9](?=[:h]|[-._]?[0-9]{2}(?![0-9])| ?[ap]\\.?m))");
 
-  /** A time of day after a label. A port, or four numbers as in an IP address, are none. */
+  private static final Pattern ZONE_NAME =
+      Pattern.compile("(?<![A-Z])(?:[A-Z]{1,2}[SD]T|[CEW]ET)(?![A-Z])");
+
+  /**
+   * A time of day after a label. A port or an IP address is none, and digits without separators are
+   * one only before a zone.
+   */
   private static final Pattern LATE_CLOCK =
       Pattern.compile(
           "(?<![0-9])(?<![0-9][-._])(?:[01]?[0-9]|2[0-3])"
-              + "(?::[0-5][0-9]|([-._])[0-5][0-9]\\1[0-5][0-9](?!\\1[0-9]{1,3}(?![0-9])))(?![0-9])");
-
-  private static final Pattern ZONE_NAME =
-      Pattern.compile("(?<![A-Z])(?:[A-Z]{1,2}[SD]T|[CEW]ET)(?![A-Z])");
+              + "(?::[0-5][0-9]|([-._])[0-5][0-9]\\1[0-5][0-9](?!\\1[0-9]{1,3}(?![0-9]))"
+              + "|(?:[0-5][0-9]){1,2}(?=[-_ ]?"
+              + ZONE_NAME
+              + "|[-+][01][0-9][034][05](?![0-9])))(?![0-9])");
 
   /** Digits with one separator, with units as in {@code 12h30}, or with neither. */
   private static final String CLOCK =

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The documented backup and restore, on a local cluster of real processes. */
@@ -173,8 +175,9 @@ class BackupIT {
     assertThat(repeatLostReplacement(false)).contains("7,8,2.5");
   }
 
-  @Test
-  void keepsBatchOutputOfAReplacementAfterTheBackup() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"edges.csv", "moved.csv"})
+  void keepsBatchOutputOfAReplacementAfterTheBackup(String newSourceName) throws Exception {
     CommandRunner runner = CommandRunner.create(directory);
     runner.runWinnow(
         0, "cluster up cluster --workers 2 --coordinators 1 --worker-option warm-up=false");
@@ -212,7 +215,21 @@ class BackupIT {
           expectedManifest.replace("\"1\": \"", "\"1\": \"0"));
       runner.runWinnow(0, batch.replace("--output out", "--output other"));
 
-      Files.writeString(source, "source,target,weight\n7,8,333.5\n");
+      // A replacement with the same tables needs no protection.
+      String digest =
+          runner
+              .runWinnow(0, "status 1 --json --cluster cluster")
+              .readJson(JobStatus.class)
+              .result()
+              .digest();
+      Files.writeString(
+          Files.createDirectory(directory.resolve("equal")).resolve("_MANIFEST.json"),
+          expectedManifest.replaceAll("\"[0-9a-f]{64}\"", "\"" + digest + "\""));
+      runner.runWinnow(0, batch.replace("--output out", "--output equal"));
+
+      Files.writeString(directory.resolve(newSourceName), "source,target,weight\n7,8,333.5\n");
+      Path night = directory.resolve("night.json");
+      Files.writeString(night, Files.readString(night).replace("edges.csv", newSourceName));
       runner.runWinnow(0, retry);
       assertThat(directory.resolve("out/forest.csv")).content().contains("7,8,333.5");
     } finally {

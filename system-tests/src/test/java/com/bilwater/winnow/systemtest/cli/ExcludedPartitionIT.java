@@ -6,14 +6,18 @@ import com.bilwater.winnow.cli.cluster.LocalCluster;
 import com.bilwater.winnow.mocks3.MockS3Server;
 import com.bilwater.winnow.protocol.api.JobStatus;
 import com.bilwater.winnow.systemtest.cli.CommandRunner.Execution;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -118,6 +122,35 @@ class ExcludedPartitionIT {
 
     assertThat(submitJob("upload")).isEqualTo(jobId);
     assertThat(submitJob("python")).isEqualTo(jobId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1378: a table without selected files may also have been updated",
+      withExceptions = AssertionError.class)
+  void attachesAfterTheSelectedPartitionOfATableIsDropped() throws Exception {
+    Path table = Path.of("../formats/src/test/resources/tables/delta");
+    for (Path file : listFiles(table)) {
+      server.putObject(name + "/" + table.relativize(file), Files.readAllBytes(file));
+    }
+    String run =
+        "run msf --input s3://bucket/%s --where day=2027-01-08 --output %1$s.csv --request-id %1$s"
+            .formatted(name);
+    String jobId = runJob(run);
+
+    // The commit removes the partition's only file, which the previous one has added.
+    String commit = Files.readString(table.resolve("_delta_log/%020d.json".formatted(4)));
+    server.putObject(
+        name + "/_delta_log/%020d.json".formatted(5),
+        commit.replace("{\"add\"", "{\"remove\"").getBytes(StandardCharsets.UTF_8));
+
+    assertThat(runJob(run)).isEqualTo(jobId);
+  }
+
+  private static List<Path> listFiles(Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      return files.filter(Files::isRegularFile).toList();
+    }
   }
 
   /** Returns the job id, or the error code of the Python client. */

@@ -358,26 +358,6 @@ class ResubmissionIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1378: a table without selected files may also have been updated",
-      withExceptions = AssertionError.class)
-  void attachesAfterTheSelectedPartitionOfATableIsDropped() throws Exception {
-    copyTable();
-    String run =
-        "run msf --input s3://bucket/%s --where day=2027-01-08 --output %1$s.csv --request-id %1$s"
-            .formatted(name);
-    String jobId = runJob(run);
-
-    // The commit removes the partition's only file, which the previous one has added.
-    String commit = Files.readString(TABLE.resolve("_delta_log/%020d.json".formatted(4)));
-    server.putObject(
-        name + "/_delta_log/%020d.json".formatted(5),
-        commit.replace("{\"add\"", "{\"remove\"").getBytes(StandardCharsets.UTF_8));
-
-    assertThat(runJob(run)).isEqualTo(jobId);
-  }
-
-  @Test
   void attachesToAJobOfATableUntilTheTableHasAnotherSnapshot() throws Exception {
     copyTable();
     String run =
