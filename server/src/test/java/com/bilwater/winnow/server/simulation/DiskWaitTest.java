@@ -112,6 +112,31 @@ class DiskWaitTest extends ScriptedScenario {
     assertThat(countJobs(JobState.SUCCEEDED)).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 2", "false, 1"})
+  void deadlockTimeoutStartsAfterWorkersHaveReturned(boolean spaceReturns, int expectedSuccessCount) {
+    startCluster(4, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 5000);
+    acceptJob();
+    acceptJob();
+    job.diskFailureAllowed = true;
+    setFullDiskCount(4);
+    // The quorum is missing for two timeouts, and then one worker registers per half timeout.
+    for (int step = 0; step < 8; step++) {
+      cluster.coordinator.leader.recordMissingWorkers(step < 4 ? 8 : 10 - step, step >= 4);
+      loop.advanceTime(WAIT_TIMEOUT_MILLIS / 2);
+    }
+    loop.advanceTime(WAIT_TIMEOUT_MILLIS * 3 / 4);
+    assertThat(countJobs(JobState.FAILED)).isZero();
+
+    if (!spaceReturns) {
+      assertThat(loop.runUntil(() -> countJobs(JobState.FAILED) > 0, WAIT_TIMEOUT_MILLIS)).isTrue();
+    }
+    setFullDiskCount(0);
+    cluster.checker.checkTermination();
+    assertThat(countJobs(JobState.SUCCEEDED)).isEqualTo(expectedSuccessCount);
+  }
+
   @Test
   void jobThatIsQueuedBehindTheReservationEndsTheWait() {
     long diskBytes = 256 << 20;

@@ -72,6 +72,30 @@ class WaitTimeoutTest extends ScriptedScenario {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failoverKeepsTheTimeoutAfterTheLatestReturn(boolean holdersReturn) {
+    startAcceptedJob(SimulatedInput.Location.SHARED, 1);
+    job.input.afterAcceptance = SimulatedInput.AfterAcceptance.DELETE;
+    List<SimulatedWorker> holders = findInputHolders();
+    holders.forEach(holdersReturn ? SimulatedWorker::killProcess : faults::destroyWorker);
+    for (int step = 0; step < 16; step++) {
+      cluster.coordinator.leader.recordMissingWorkers(8, false);
+      loop.advanceTime(WAIT_TIMEOUT_MILLIS / 8);
+    }
+
+    faults.replaceLeader(500);
+    loop.advanceTime(WAIT_TIMEOUT_MILLIS / 2);
+    assertThat(getEntry().isFinished()).isFalse();
+
+    if (holdersReturn) {
+      holders.forEach(cluster::restartWorker);
+      assertJobSucceeds();
+    } else {
+      assertJobEndsWithin(WAIT_TIMEOUT_MILLIS / 2, ErrorCode.INPUT_LOST);
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"SHARED", "WORKERS"})
   void reloadsFromASourceThatReturns(SimulatedInput.Location location) {
     startAcceptedJob(location, 1);

@@ -17,7 +17,7 @@ import java.util.Map;
  *
  * <p>A job that is alone, or beside one that proceeds and will release its space, keeps waiting.
  * The timeout exceeds the workers' wait timeout, so the jobs that have one end first. It starts
- * again after each failure, and with each leader.
+ * again after each failure, with each leader, and while workers return from a restart.
  */
 public final class DiskDeadlockResolver {
   private final Catalog catalog;
@@ -37,7 +37,12 @@ public final class DiskDeadlockResolver {
     stallStartMillis = appender.getClusterMillis();
   }
 
-  public void checkJobs() {
+  /**
+   * Fails at most one job.
+   *
+   * @param restartAgeMillis the time since workers were last returning from a restart of the cluster
+   */
+  public void checkJobs(long restartAgeMillis) {
     long nowMillis = appender.getClusterMillis();
     List<JobEntry> jobs = catalog.getJobs().stream().filter(DriverSupervisor::isActive).toList();
     if (jobs.size() < 2 || jobs.stream().anyMatch(this::isProceeding)) {
@@ -60,7 +65,7 @@ public final class DiskDeadlockResolver {
       return;
     }
     long timeoutMillis = getExpiredTimeoutMillis(victim);
-    long stallMillis = nowMillis - stallStartMillis;
+    long stallMillis = Math.min(nowMillis - stallStartMillis, restartAgeMillis);
     if (timeoutMillis > 0 && stallMillis - timeoutMillis > timeoutMillis / 2) {
       stallStartMillis = nowMillis;
       String message =

@@ -124,7 +124,7 @@ public final class Leader {
     repairs.checkResults(supervisor.getActiveJobCount() > 0);
     if (catalog.isInitialized()) {
       expiry.checkJobs();
-      diskDeadlocks.checkJobs();
+      diskDeadlocks.checkJobs(restart.getAgeMillis());
     }
   }
 

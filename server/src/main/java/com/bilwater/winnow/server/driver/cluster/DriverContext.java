@@ -84,6 +84,9 @@ public final class DriverContext {
   /** On the wait clock. */
   private long waitStartMillis;
 
+  /** On the wait clock. A new leader's view omits the returns that its predecessor has seen. */
+  private long lastWorkerReturnMillis = Long.MIN_VALUE;
+
   /** The wait clock's time at the first disk failure since the last progress, or -1. */
   private long firstDiskFailureMillis = -1;
 
@@ -426,9 +429,10 @@ public final class DriverContext {
     }
     waitReason = new Reason(code, subject);
     waitReportedMillis = getTimeMillis();
-    if (now - waitStartMillis > settings.waitTimeoutMillis()
-        && !(accepted
-            && environment.getClusterView().restartAgeMillis() < settings.waitTimeoutMillis())) {
+    lastWorkerReturnMillis =
+        Math.max(lastWorkerReturnMillis, now - environment.getClusterView().restartAgeMillis());
+    long startMillis = accepted ? Math.max(waitStartMillis, lastWorkerReturnMillis) : waitStartMillis;
+    if (now - startMillis > settings.waitTimeoutMillis()) {
       throw new WinnowException(
           code, "Waited %d s for %s".formatted(settings.waitTimeoutMillis() / 1000, subject));
     }
