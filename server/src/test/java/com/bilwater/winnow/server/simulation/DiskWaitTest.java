@@ -55,6 +55,29 @@ class DiskWaitTest extends ScriptedScenario {
   }
 
   @Test
+  void outageAfterADiskWaitHasTheWholeTimeout() {
+    startCluster(2, 1, LARGE_DISK_BYTES);
+    delayTasks(_ -> true, 1000);
+    acceptJob();
+    SimulatedWorker fullWorker =
+        cluster.getWorkers().stream()
+            .filter(worker -> !worker.equals(getDriverHost()))
+            .findFirst()
+            .orElseThrow();
+    fullWorker.disk.fullFaultCount = 1;
+    loop.advanceTime(2 * WAIT_TIMEOUT_MILLIS);
+    assertJobWaitsForDisk(1);
+
+    fullWorker.killProcess();
+    fullWorker.disk.fullFaultCount = 0;
+    loop.advanceTime(WAIT_TIMEOUT_MILLIS * 3 / 4);
+    assertThat(getEntry().isFinished()).isFalse();
+
+    cluster.restartWorker(fullWorker);
+    assertJobSucceeds();
+  }
+
+  @Test
   void jobsWaitWhileAnotherProceeds() {
     startCluster(4, 1, LARGE_DISK_BYTES);
     cluster.attemptDelayMillis =
@@ -114,7 +137,8 @@ class DiskWaitTest extends ScriptedScenario {
 
   @ParameterizedTest
   @CsvSource({"true, 2", "false, 1"})
-  void deadlockTimeoutStartsAfterWorkersHaveReturned(boolean spaceReturns, int expectedSuccessCount) {
+  void deadlockTimeoutStartsAfterWorkersHaveReturned(
+      boolean spaceReturns, int expectedSuccessCount) {
     startCluster(4, 1, LARGE_DISK_BYTES);
     delayTasks(_ -> true, 5000);
     acceptJob();

@@ -96,6 +96,29 @@ class WaitTimeoutTest extends ScriptedScenario {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lostBlockWaitsForDiskSpaceOnlyIfItCanBeReloaded(boolean sourceExists) {
+    startAcceptedJob(SimulatedInput.Location.SHARED, 1);
+    if (!sourceExists) {
+      job.input.afterAcceptance = SimulatedInput.AfterAcceptance.DELETE;
+    }
+    List<SimulatedWorker> holders = findInputHolders();
+    cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount = 1);
+    holders.forEach(faults::destroyWorker);
+    getDriverHost().drivers.get(getEntry().getLease()).stopDriver();
+
+    if (sourceExists) {
+      loop.advanceTime(3 * WAIT_TIMEOUT_MILLIS);
+      assertThat(getEntry().isFinished()).isFalse();
+      waitUntil("the status names the disks", () -> getWaitSubject().contains("free disk space"));
+      cluster.getWorkers().forEach(worker -> worker.disk.fullFaultCount = 0);
+      assertJobSucceeds();
+    } else {
+      assertJobEndsWithin(WAIT_TIMEOUT_MILLIS * 3 / 2, ErrorCode.INPUT_LOST);
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"SHARED", "WORKERS"})
   void reloadsFromASourceThatReturns(SimulatedInput.Location location) {
     startAcceptedJob(location, 1);

@@ -40,7 +40,8 @@ public final class DiskDeadlockResolver {
   /**
    * Fails at most one job.
    *
-   * @param restartAgeMillis the time since workers were last returning from a restart of the cluster
+   * @param restartAgeMillis the time since workers were last returning from a restart of the
+   *     cluster
    */
   public void checkJobs(long restartAgeMillis) {
     long nowMillis = appender.getClusterMillis();

@@ -84,8 +84,11 @@ public final class DriverContext {
   /** On the wait clock. */
   private long waitStartMillis;
 
-  /** On the wait clock. A new leader's view omits the returns that its predecessor has seen. */
-  private long lastWorkerReturnMillis = Long.MIN_VALUE;
+  /**
+   * The wait clock's time before which no timeout of an accepted job starts. It never decreases,
+   * because a new leader's view omits the workers' returns that its predecessor has seen.
+   */
+  private long minTimeoutStartMillis = Long.MIN_VALUE;
 
   /** The wait clock's time at the first disk failure since the last progress, or -1. */
   private long firstDiskFailureMillis = -1;
@@ -429,9 +432,10 @@ public final class DriverContext {
     }
     waitReason = new Reason(code, subject);
     waitReportedMillis = getTimeMillis();
-    lastWorkerReturnMillis =
-        Math.max(lastWorkerReturnMillis, now - environment.getClusterView().restartAgeMillis());
-    long startMillis = accepted ? Math.max(waitStartMillis, lastWorkerReturnMillis) : waitStartMillis;
+    minTimeoutStartMillis =
+        Math.max(minTimeoutStartMillis, now - environment.getClusterView().restartAgeMillis());
+    long startMillis =
+        accepted ? Math.max(waitStartMillis, minTimeoutStartMillis) : waitStartMillis;
     if (now - startMillis > settings.waitTimeoutMillis()) {
       throw new WinnowException(
           code, "Waited %d s for %s".formatted(settings.waitTimeoutMillis() / 1000, subject));
@@ -439,15 +443,22 @@ public final class DriverContext {
   }
 
   /**
-   * Records a wait that an operator's command ends. A third of the wait timeout always remains, so
-   * the job keeps its input until then, and has time to resume afterwards.
+   * Records a wait that an operator's command ends. A third of the wait timeout always remains, and
+   * all of it for an accepted job, which keeps its input until then and has time to resume
+   * afterwards.
    */
   public void reportOperatorWait(ErrorCode code, String subject) {
     reportWait(code, subject);
     if (subject.equals(getWaitSubject())) {
       waitStartMillis =
           Math.max(waitStartMillis, getWaitClockMillis() - settings.waitTimeoutMillis() * 2 / 3);
+      postponeWaitTimeout();
     }
+  }
+
+  /** Gives an accepted job the whole wait timeout from now, and keeps {@link #getWaitMillis}. */
+  public void postponeWaitTimeout() {
+    minTimeoutStartMillis = getWaitClockMillis();
   }
 
   /** Returns for how long the job has been waiting without progress. */

@@ -155,6 +155,16 @@ public final class InputReloader implements InputRecovery {
   }
 
   @Override
+  public boolean isReloading(Task task) {
+    return reloads.stream()
+        .anyMatch(
+            reload ->
+                reload.acceptedTask().equals(task)
+                    && !reload.task().isFinished()
+                    && !reload.hasFailed());
+  }
+
+  @Override
   public @Nullable String findFailureMessage(Task task) {
     Failures failures = failuresByTask.get(task);
     return failures == null ? null : failures.message;

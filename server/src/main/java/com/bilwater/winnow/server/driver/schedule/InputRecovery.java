@@ -9,6 +9,9 @@ public interface InputRecovery {
   /** Starts a reload of the lost blocks of {@code task}, unless one is running or not yet due. */
   void requestReload(Task task);
 
+  /** Returns whether a reload of {@code task} has started, and has neither finished nor failed. */
+  boolean isReloading(Task task);
+
   /** Returns why the last try to reload {@code task} has failed, or null. */
   @Nullable String findFailureMessage(Task task);
 

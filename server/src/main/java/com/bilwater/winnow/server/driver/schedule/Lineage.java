@@ -244,6 +244,10 @@ public final class Lineage {
       reloader.requestReload(producer);
       List<String> ids = block.listWorkers().stream().map(worker -> worker.getInfo().id()).toList();
       String failure = reloader.findFailureMessage(producer);
+      if (context.isDiskWaitUnlimited() && reloader.isReloading(producer)) {
+        context.postponeWaitTimeout();
+        failure = "its reload waits for workers with free disk space";
+      }
       context.reportWait(
           ErrorCode.INPUT_LOST,
           "a replica of input block "
