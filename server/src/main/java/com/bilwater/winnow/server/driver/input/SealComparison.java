@@ -71,11 +71,6 @@ public final class SealComparison {
         && loader.getSources().parts().stream().anyMatch(SourcePart::isChecksummed);
   }
 
-  /** Returns whether {@code code} can mean that a listed part was overwritten or deleted. */
-  public static boolean isPartChange(ErrorCode code) {
-    return code == ErrorCode.INPUT_CHANGED || code == ErrorCode.INPUT_NOT_FOUND;
-  }
-
   /** A version includes the inode, so equal versions on one host are the same file. */
   private static List<SourcePart> listDistinctCopies(SourcePart part) {
     if (part.holders().isEmpty()) {
@@ -126,7 +121,7 @@ public final class SealComparison {
     for (Task task : stage.tasks) {
       Reason failure = task.getFailure();
       if (failure != null) {
-        throw isPartChange(failure.code())
+        throw SealVerifier.isPartChange(failure.code())
             ? SuccessMarker.createChangingPart(loader.getLocator().getLocation())
             : refusal;
       }

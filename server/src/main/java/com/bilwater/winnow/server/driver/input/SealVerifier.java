@@ -1,5 +1,6 @@
 package com.bilwater.winnow.server.driver.input;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.stores.listing.SuccessMarker;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -8,12 +9,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the bytes that one load has read with the checksums of their seal. */
-final class SealVerifier {
+public final class SealVerifier {
   /** The XOR of the checksum terms of the loaded ranges of a part, and their size. */
   private record PartialChecksum(int checksum, long byteCount) {}
 
   private final Map<SourcePart, PartialChecksum> checksumsByPart = new HashMap<>();
   private @Nullable String mismatch;
+
+  /** Returns whether {@code code} can mean that a listed part was overwritten or deleted. */
+  public static boolean isPartChange(ErrorCode code) {
+    return code == ErrorCode.INPUT_CHANGED || code == ErrorCode.INPUT_NOT_FOUND;
+  }
 
   /** Adds the {@code terms} that the load task of {@code ranges} has reported. */
   void addTerms(List<SourceSet.FileRange> ranges, List<Integer> terms) {

@@ -502,7 +502,7 @@ final class WorkerPartListing {
     if (pending.failure() != null) {
       throw listed
               && requirement.awaitsSeal()
-              && SealComparison.isPartChange(pending.failure().code())
+              && SealVerifier.isPartChange(pending.failure().code())
           ? SuccessMarker.createChangingPart(location)
           : new WinnowException(pending.failure());
     }

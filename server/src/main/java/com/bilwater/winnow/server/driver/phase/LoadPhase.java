@@ -19,6 +19,7 @@ import com.bilwater.winnow.server.driver.commit.DiskRelease;
 import com.bilwater.winnow.server.driver.commit.DiskReservation;
 import com.bilwater.winnow.server.driver.input.LoadBalance;
 import com.bilwater.winnow.server.driver.input.SealComparison;
+import com.bilwater.winnow.server.driver.input.SealVerifier;
 import com.bilwater.winnow.server.driver.input.SourceIdentifier;
 import com.bilwater.winnow.server.driver.input.SourceLoader;
 import com.bilwater.winnow.server.driver.input.SourceLocator;
@@ -414,7 +415,7 @@ public final class LoadPhase implements Phase {
     }
     if (activeLoader == mainLoader
         && (mainLoader.isListed()
-            ? SealComparison.isPartChange(code)
+            ? SealVerifier.isPartChange(code)
             : code == ErrorCode.INPUT_CHANGED)) {
       throw SuccessMarker.createChangingPart(spec.input());
     }
