@@ -1,6 +1,6 @@
 # Bugs by mechanism
 
-Each file records one bug of releases 1.0.0 to 4.0.0, or of a fix: who found it, how it showed, its cause, its fix, its test and the cost. Its status is that of the time of writing.
+Each file records one bug of releases 1.0.0 to 4.0.0, or of a fix: who found it, how it showed, its cause, its fix, its test and the cost.
 A model assigned the mechanisms from the titles. After a mechanism's third bug, review its design before patching it.
 
 ## replicas (47)
@@ -53,7 +53,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [note](replicas/bug-r9-restarted-write-target.md): A round counts a first replica that a restart has erased
 - [R10](replicas/bug-r10-churn-on-large-clusters.md): A driver of over 600 workers never detects churn
 - [1151](replicas/bug-1151-third-replicas-block-second.md): Third replicas leave no room for second ones
-- [1272](replicas/bug-1272-eviction-ignores-headroom.md): Third replicas are evicted without a gain on completely full disks (open)
+- [1272](replicas/bug-1272-eviction-ignores-headroom.md): Third replicas are evicted without a gain on completely full disks
 
 ## s3-output (42)
 
@@ -67,7 +67,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [107](s3-output/bug-107-retry-deletes-failed-export.md): `--retry-failed` deletes the result of a failed export
 - [149](s3-output/bug-149-later-manifest-replaced.md): An earlier batch replaces a later batch's manifest in S3
 - [150](s3-output/bug-150-manifest-of-extra-table.md): A manifest keeps an extra table's old digest
-- [152](s3-output/bug-152-primary-of-release-2.md): An export deletes a primary table of release 2.0.0
+- [152](s3-output/bug-152-primary-of-release-2.md): An export deletes a primary table of release 2.0.0 (partly open)
 - [156](s3-output/bug-156-leftover-probe.md): A killed export leaves its probe in S3
 - [157](s3-output/bug-157-unwritable-extra-table.md): A job whose extra table is not writable is accepted
 - [170](s3-output/bug-170-stale-deletion.md): A paused worker deletes a later job's table in S3
@@ -102,7 +102,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [630](s3-output/bug-630-stale-key-leaves-tables.md): a worker with a revoked key leaves obsolete immutable tables
 - [631](s3-output/bug-631-stale-key-fails-export.md): a worker with a revoked key fails exports on a busy cluster
 
-## waiting-for-input (41)
+## waiting-for-input (46)
 
 **Invariant.** A job reads an export only once it is complete.
 
@@ -147,8 +147,13 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1025](waiting-for-input/bug-1025-wait-for-input-refuses-table.md): A complete table waits for `_SUCCESS`
 - [1044](waiting-for-input/bug-1044-reuse-input-conflict.md): After a restore, no command completes a night with waiting jobs
 - [1192](waiting-for-input/bug-1192-refusal-omits-client-finding.md): A refusal omits what only the client knows about an export (open)
+- [1326](waiting-for-input/bug-1326-incomplete-part-ends-wait.md): A waiting job is refused for a part that differs from its seal
+- [1327](waiting-for-input/bug-1327-deleted-sealed-part-ends-wait.md): A waiting job is refused if a copy deletes a sealed part
+- [1328](waiting-for-input/bug-1328-copy-comparison-ends-wait.md): The comparison of copies ends the wait for a sealed export
+- [1342](waiting-for-input/bug-1342-restore-advice-reuses-old-export.md): The manual's command after a restore reads the export of the night before
+- [1371](waiting-for-input/bug-1371-temporary-file-ends-wait.md): The temporary file of a copy ends the wait for a sealed export
 
-## input-detection (49)
+## input-detection (54)
 
 **Invariant.** A file is read as its author meant it, or refused.
 
@@ -198,11 +203,16 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K53](input-detection/bug-k53-empty-part-beside-summary.md): Known issue K53: A Parquet part without a row group is refused beside `_metadata`
 - [1231](input-detection/bug-1231-regressions-of-selected-samples.md): Bugs 1231 to 1235: Five regressions of the fixes of 1024, 1031 and 1033
 - [1236](input-detection/bug-1236-upgraded-load-reads-old-schema.md): An Iceberg job that loads during the upgrade reads the snapshot's old schema
-- [1237](input-detection/bug-1237-many-old-files-decide-added-column.md): With over 256 old files, a column that a table gained later is taken for a DOUBLE
+- [1237](input-detection/bug-1237-many-old-files-decide-added-column.md): With over 256 old files, a column that a table gained later is taken for a DOUBLE (partly open)
 - [1261](input-detection/bug-1261-reload-by-renamed-column.md): An Iceberg job of release 4.0.0 cannot reload after a later commit
 - [1283](input-detection/bug-1283-upgraded-load-with-snapshot.md): A job with `--snapshot` that loads during the upgrade reads the snapshot's old schema
+- [1238](input-detection/bug-1238-rejected-lists-with-regular-total.md): Rejected lists refuse a job if their lengths add up to the regular count
+- [1322](input-detection/bug-1322-refusals-for-rejected-rows.md): Bugs 1322 to 1324: Three refusals of inputs that release 4.0.0 reads
+- [1325](input-detection/bug-1325-side-refusals-lack-upgrade-steps.md): Two new refusals of side inputs have no upgrade step
+- [1329](input-detection/bug-1329-null-directory-is-an-attribute.md): The directory `city=NULL` of a vertex table is a city
+- [1365](input-detection/bug-1365-parquet-times-in-conditions.md): Bugs 1365 to 1367: `--where` on Parquet times and durations
 
-## batches (58)
+## batches (66)
 
 **Invariant.** A request id names one job, and a cancellation reaches exactly its batch.
 
@@ -237,7 +247,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [721](batches/bug-721-copy-of-unchanged-centers-refused.md): a copy of unchanged centers is refused (open)
 - [722](batches/bug-722-retry-starts-from-discarded-result.md): a retry starts from a discarded result after a replacement with another output
 - [723](batches/bug-723-renamed-parts-hide-lost-part.md): renamed parts hide a lost part
-- [K51](batches/bug-k51-changed-permissions.md): a repeated request id gets `INPUT_CHANGED` after `chmod`
+- [K51](batches/bug-k51-changed-permissions.md): a repeated request id gets `INPUT_CHANGED` after `chmod` (open)
 - [725](batches/bug-725-corrected-vertex-table-refused.md): a corrected vertex table is refused as overwritten
 - [741 and 743](batches/bug-741-other-location-hides-lost-part.md): another location hides a lost part
 - [742](batches/bug-742-size-misjudges-distinct-part.md): the size misjudges whether a distinct part is lost
@@ -252,7 +262,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [902](batches/bug-902-retry-starts-from-unexported-result.md): A retry starts from the result of a job whose export failed
 - [903](batches/bug-903-unmounted-part-file-is-not-a-loss.md): A retry drops a part that was itself a mount point
 - [1041](batches/bug-1041-recovered-job-starts-from-own-result.md): After a restore, a retry starts from the job's own result
-- [1081](batches/bug-1081-refused-retry-moves-result.md): A refused batch retry moves a valid result aside
+- [1081](batches/bug-1081-refused-retry-moves-result.md): A refused batch retry moves a valid result aside (partly open)
 - [1082](batches/bug-1082-cancel-omits-replacement.md): `cancel --request-id` omits the replacement that it cancels
 - [751](batches/bug-751-distinct-part-in-another-mode.md): A restored distinct part is refused in another mode
 - [1191](batches/bug-1191-pending-replacement-counts-twice.md): A batch of 3 jobs reports 4 during `--retry-failed`
@@ -261,11 +271,19 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1153](batches/bug-1153-mount-group-refuses-complete-input.md): Above 32 mounts, an added or replaced disk refuses a complete input
 - [1156](batches/bug-1156-mount-group-hides-deletion.md): Above 32 mounts, an added disk hides deleted parts
 - [1157](batches/bug-1157-late-part-counts-as-exposed.md): A late part on an intact disk counts as an exposed file
-- [1154](batches/bug-1154-restore-refuses-waiting-job.md): After a restore, a waiting job's intact previous result is refused
+- [1154](batches/bug-1154-restore-refuses-waiting-job.md): After a restore, a waiting job's intact previous result is refused (partly open)
 - [1155](batches/bug-1155-linked-previous-evades-recovery-check.md): After a restore, a retry starts from the job's own result through a link
-- [1284](batches/bug-1284-many-directories-count-as-exposed.md): Above 8 directories on a disk, restored parts count as exposed files (open)
+- [1284](batches/bug-1284-many-directories-count-as-exposed.md): Above 8 directories on a disk, restored parts count as exposed files
+- [1341](batches/bug-1341-lost-replacement-starts-from-own-result.md): After a restore, a retry starts from the result of a lost replacement
+- [1343](batches/bug-1343-upgraded-job-conflicts-with-its-request.md): After an upgrade from 3.0.0 or earlier, a job conflicts with its own request
+- [1375](batches/bug-1375-emptied-directory-hides-deletion.md): Above 32 mounts, an emptied data directory hides deleted parts (partly open)
+- [1376](batches/bug-1376-lost-replacement-returns-earlier-result.md): After a restore, a repetition returns the result whose replacement was pending
+- [1377](batches/bug-1377-reuse-input-restarts-replacement.md): `--reuse-input` restarts a pending replacement
+- [1378](batches/bug-1378-dropped-partition-counts-as-change.md): A table's dropped partition counts as a change (open)
+- [1379](batches/bug-1379-replacement-after-backup-returns-earlier-result.md): After a restore, a repetition returns a result that was replaced after the backup (fixed for `batch`, otherwise open) (partly open)
+- [1424](batches/bug-1424-exposed-link-passes-replacement.md): A symbolic link that a lost mount exposes passes for a restored part
 
-## listings (41)
+## listings (47)
 
 **Invariant.** A job reads each part of its input exactly once, and all parts are of one version.
 
@@ -307,11 +325,17 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [862](listings/bug-862-refusal-names-later-row.md): A refusal named a later invalid row, depending on the parts' holders
 - [863](listings/bug-863-run-per-part-exceeds-message.md): k-means on very many alternating parts exceeded the message limit
 - [1113](listings/bug-1113-unreadable-mount-table.md): A failed read of the mount table makes a worker forget its parts
-- [1032](listings/bug-1032-pruned-partition-counts-as-change.md): An excluded partition counts as a change
+- [1032](listings/bug-1032-pruned-partition-counts-as-change.md): An excluded partition counts as a change (partly open)
 - [1161](listings/bug-1161-side-input-inherits-worker-parts.md): A side input at the main input's location inherits its options
 - [1162](listings/bug-1162-directory-glob-selects-files.md): A glob for directories also selects files
+- [1321](listings/bug-1321-gzip-cancels-seal-checksum.md): A seal accepts an old gzip part of equal size
+- [1330](listings/bug-1330-inspect-ignores-sealed-checksums.md): `inspect --all` accepts a part that differs from its seal
+- [1331](listings/bug-1331-growing-excluded-partition-refuses-job.md): A growing file in an excluded partition refuses the job (partly open)
+- [1332](listings/bug-1332-new-files-in-excluded-partition.md): New files in an excluded partition refuse the job (partly open)
+- [1441](listings/bug-1441-other-condition-replaces-job.md): Another condition replaces a job whose input is unchanged
+- [1442](listings/bug-1442-deleted-partition-of-upload.md): The deleted partition of an upload counts as a change
 
-## health (35)
+## health (37)
 
 **Invariant.** One faulty worker, link or mount delays no job indefinitely.
 
@@ -350,6 +374,8 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1112](health/bug-1112-mount-name-ends-workers.md): A mount whose name has a carriage return ends every worker
 - [R4](health/bug-r4-task-without-thread.md): A task whose thread cannot start keeps its core and memory
 - [1045](health/bug-1045-hung-disk-never-drains.md): A worker whose disk hangs during a job is never `DRAINED`
+- [1382](health/bug-1382-failed-thread-start-corrupts-digest.md): A thread that cannot start gives other jobs a wrong digest
+- [1423](health/bug-1423-storage-action-without-thread.md): One fsync thread that cannot start stalls later jobs
 
 ## coordinator-restart (36)
 
@@ -390,9 +416,9 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [K36](coordinator-restart/bug-k36-cluster-up-waits-for-operator.md): `cluster up` waits five minutes for a resume
 - [K39](coordinator-restart/bug-k39-restart-during-second-resume.md): a restart during a second resume strands a coordinator
 - [901](coordinator-restart/bug-901-unconfirmed-replacement.md): A coordinator that missed the confirmation undoes a replacement
-- [961](coordinator-restart/bug-961-abandoned-replacement-evicts-original.md): An abandoned replacement evicts the original after a partition
+- [961](coordinator-restart/bug-961-abandoned-replacement-evicts-original.md): An abandoned replacement evicts the original after a partition (partly open)
 
-## catalog-identity (40)
+## catalog-identity (43)
 
 **Invariant.** A catalog that lacks what a worker has seen runs no job, and no id is issued twice.
 
@@ -426,7 +452,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [711](catalog-identity/bug-711-full-disks-block-submissions.md): full or drained workers block every submission
 - [841](catalog-identity/bug-841-removed-worker-id.md): a worker with a removed worker's id counts without a transition
 - [843](catalog-identity/bug-843-removed-workers-hide-rollback.md): removed workers hide a later rollback
-- [K23](catalog-identity/bug-k23-foreign-input-manifest.md): Another catalog's manifest of equal size passes as a job's
+- [K23](catalog-identity/bug-k23-foreign-input-manifest.md): Another catalog's manifest of equal size passes as a job's (open)
 - [1061](catalog-identity/bug-1061-change-without-witnesses.md): A change is reported before any worker has stored it
 - [1046](catalog-identity/bug-1046-recover-before-workers.md): `cluster recover` reports no loss before the workers have started
 - [1047](catalog-identity/bug-1047-restore-with-other-settings.md): A restore stops the coordinators if a setting has changed since the backup
@@ -435,7 +461,10 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1181](catalog-identity/bug-1181-shutdown-awaits-last-worker.md): After an orderly shutdown, one missing worker blocks all submissions
 - [1182](catalog-identity/bug-1182-second-restart-forgets-survivors.md): A second restart forgets the survivors
 - [1271](catalog-identity/bug-1271-shutdown-forgets-survivors.md): A shutdown during an outage forgets the survivors
-- [1273](catalog-identity/bug-1273-shutdown-beside-hung-leader.md): SIGTERM while the leader hangs counts as a failure (open)
+- [1273](catalog-identity/bug-1273-shutdown-beside-hung-leader.md): SIGTERM while the leader hangs counts as a failure
+- [1345](catalog-identity/bug-1345-backup-on-a-full-disk.md): A backup fails without a reason if the leader's disk is nearly full
+- [1347](catalog-identity/bug-1347-recovery-after-configure.md): The steps of a recovery fail if a setting changed after the disk snapshots
+- [1381](catalog-identity/bug-1381-stopped-workers-outvote-survivors.md): Stopped workers outvote the survivors of an outage
 
 ## algorithms (32)
 
@@ -469,12 +498,12 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [572](algorithms/bug-572-previous-ties-and-marks.md): A previous edge loses a decimal tie, or its byte order mark
 - [640](algorithms/bug-640-unchanged-algorithm-versions.md): Planners changed after release 4.0.0 without new algorithm versions
 - [K24](algorithms/bug-k24-different-after-fallback.md): `--different` differs from the matching of the prefiltered input
-- [K25](algorithms/bug-k25-verify-omits-threshold.md): `verify` omits the change threshold of k-means, and shares the readers
+- [K25](algorithms/bug-k25-verify-omits-threshold.md): `verify` omits the change threshold of k-means, and shares the readers (open)
 - [K49](algorithms/bug-k49-collision-without-spare-round.md): An accepted job fails on a collision of names
 - [1003](algorithms/bug-1003-fewer-pairs-than-tasks.md): A forest fails if it has fewer combined pairs than map tasks
-- [1241](algorithms/bug-1241-alternating-colliding-names.md): Two colliding names that alternate fail an accepted job (open)
+- [1241](algorithms/bug-1241-alternating-colliding-names.md): Two colliding names that alternate fail an accepted job
 
-## memory (32)
+## memory (33)
 
 **Invariant.** No input or request takes a process past its memory budget.
 
@@ -503,15 +532,16 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [545](memory/bug-545-json-lines-members.md): one JSON Lines file crashes one worker after another
 - [546](memory/bug-546-oversized-stage-messages.md): a stage's message exceeds 8 MiB
 - [547](memory/bug-547-mapped-snapshot.md): a backup takes a TLS coordinator past its budget
-- [691](memory/bug-691-slow-downloads-block-jobs.md): slow downloads block a job with many columns or files
-- [692](memory/bug-692-wide-jobs-refuse-downloads.md): wide jobs lower a worker's limit of downloads from about 60 to 4
+- [691](memory/bug-691-slow-downloads-block-jobs.md): slow downloads block a job with many columns or files (open)
+- [692](memory/bug-692-wide-jobs-refuse-downloads.md): wide jobs lower a worker's limit of downloads from about 60 to 4 (open)
 - [724](memory/bug-724-downloads-beside-jobs-exhaust-heap.md): slow downloads beside a wide job exhaust the heap
 - [801](memory/bug-801-parquet-downloads-exhaust-heap.md): Slow Parquet downloads of long names exhaust the heap
 - [802](memory/bug-802-downloads-stall-wide-attempts.md): One slow download stalls wide jobs (open)
 - [921](memory/bug-921-row-group-buffer-refuses-wide-jobs.md): A download's row group buffer delays wide jobs
 - [922](memory/bug-922-download-fails-accepted-jobs.md): A slow download fails accepted jobs
+- [1401](memory/bug-1401-wide-parquet-download-is-quadratic.md): A second Parquet download of a wide result takes minutes
 
-## admission (31)
+## admission (32)
 
 **Invariant.** A job that cannot fit is refused, and an accepted job fits.
 
@@ -531,7 +561,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [274](admission/bug-274-publication-entry-size.md): A publication that repeats the acceptance exceeds a log entry
 - [276](admission/bug-276-inspect-admission.md): `inspect` accepts inputs that the cluster refuses
 - [281](admission/bug-281-holder-bytes.md): Admission counts retained results as free space
-- [282](admission/bug-282-packed-result-size.md): A job is refused for a planned result three times its size
+- [282](admission/bug-282-packed-result-size.md): A job is refused for a planned result three times its size (partly open)
 - [321](admission/bug-321-manifest-limit.md): The limit on a result's manifest refuses jobs
 - [322](admission/bug-322-replan-repeats-rounds.md): A job that is planned again repeats its committed rounds
 - [528](admission/bug-528-disk-admission-ignores-zones.md): Disk admission and the check ignore zones
@@ -546,6 +576,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1042](admission/bug-1042-upgrade-fails-accepted-matching.md): The upgrade from 4.0.0 fails an accepted job with `--maximize-pairs`
 - [1111](admission/bug-1111-long-name-refuses-components.md): One long name refuses a job with `--list-components`
 - [1171](admission/bug-1171-replan-ignores-returned-machines.md): A new plan ignores machines that have returned
+- [1362](admission/bug-1362-full-disks-fail-accepted-job.md): Full disks fail an accepted job (partly open)
 
 ## interfaces (29)
 
@@ -581,7 +612,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1163](interfaces/bug-1163-python-rejects-numpy-options.md): Python rejects NumPy values as options
 - [1164](interfaces/bug-1164-java-client-ascii-locale.md): The Java library fails obscurely in an ASCII locale
 
-## local-output (25)
+## local-output (26)
 
 **Invariant.** An output replaces no input, and a result file is whole or absent.
 
@@ -610,6 +641,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [304](local-output/bug-304-stale-result-beside-hung-centers.md): A job with hung centers keeps its earlier result in place
 - [314](local-output/bug-314-unreadable-input-link.md): A batch deletes a file that an unreadable input links to
 - [525](local-output/bug-525-result-overwrites-side-input.md): A result overwrites a side input
+- [1333](local-output/bug-1333-side-input-named-like-a-renamed-result.md): Bugs 1333 and 1334: A side input named `NAME.csv.previous` is deleted or moved
 
 ## credentials (15)
 
@@ -671,7 +703,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [R8](input-fraction/bug-r8-missing-route-passes-for-exit.md): A missing route passes for a worker's exit
 - [1242](input-fraction/bug-1242-pairs-stored-in-last-round.md): Combined pairs stay stored while the names are resolved
 
-## waits (8)
+## waits (14)
 
 **Invariant.** A wait measures the thing that it waits for.
 
@@ -681,5 +713,11 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [556 and 572](waits/bug-556-waiting-readers-block-rerun.md): waiting readers blocked a rerun or a reload
 - [558](waits/bug-558-retries-ignore-wait-timeout.md): retries ignored `wait-timeout`
 - [710](waits/bug-710-submit-fails-but-job-runs.md): `submit` fails during a pause of workers, and its job runs
-- [941](waits/bug-941-restarted-rack-repeats-its-load.md): A rack that restarts with the driver repeats its finished load tasks
+- [941](waits/bug-941-restarted-rack-repeats-its-load.md): A rack that restarts with the driver repeats its finished load tasks (open)
 - [1029](waits/bug-1029-table-listing-counts-no-progress.md): A listing on S3 counts no progress
+- [1344](waits/bug-1344-staggered-restart-fails-job.md): A slow restart of the whole cluster fails accepted jobs
+- [1361](waits/bug-1361-repairs-postpone-input-lost.md): Repairs of other blocks postpone `INPUT_LOST`
+- [1431](waits/bug-1431-deadlock-resolver-ignores-restart.md): The disk deadlock resolver fails a job during a restart
+- [1432](waits/bug-1432-failover-ends-restart-wait.md): A failover during a restart fails waiting jobs at once
+- [1433](waits/bug-1433-reload-on-full-disks.md): A reload on full disks fails the job with `INPUT_LOST`
+- [1434](waits/bug-1434-disk-wait-shortens-next-timeout.md): A wait for disk space shortens the next timeout
