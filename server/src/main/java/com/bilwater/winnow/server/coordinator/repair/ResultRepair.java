@@ -259,6 +259,18 @@ final class ResultRepair {
         && (mode != Mode.FALLBACK || activeBlockCount == 0 || byteCount <= WriteGrant.BLOCK_BYTES);
   }
 
+  private List<WorkerInfo> selectUnlistedWorkers(List<WorkerInfo> workers) {
+    return workers.stream()
+        .filter(worker -> targets.findAnsweringWorker(worker.id()) != null)
+        .filter(worker -> !isListed(worker))
+        .toList();
+  }
+
+  private boolean isSilentMember(String workerId) {
+    Holder holder = holdersById.get(workerId);
+    return targets.isMember(workerId) && (holder == null || !isAnswering(holder));
+  }
+
   private boolean isListed(WorkerInfo worker) {
     Holder holder = holdersById.get(worker.id());
     return holder != null && holder.listed;
@@ -414,6 +426,15 @@ final class ResultRepair {
         listUnreadableBlocks(damagedHolders.removeLast());
         return;
       }
+      // Without a silent holder to wait for, the loss is reported at once. The block may have moved
+      // since the manifest was written, as after a restore.
+      if (sources.isEmpty() && previousIds.stream().noneMatch(ResultRepair.this::isSilentMember)) {
+        List<WorkerInfo> unlistedWorkers = selectUnlistedWorkers(targets.listUpWorkers());
+        if (!unlistedWorkers.isEmpty()) {
+          listReplicas(unlistedWorkers, this::advanceRepair);
+          return;
+        }
+      }
       for (Holder holder : sources) {
         if (!verifiedHolders.contains(holder) && requiresVerification(holder)) {
           verifiedHolders.add(holder);
@@ -541,10 +562,7 @@ final class ResultRepair {
     /** Lists the target's machine first, which may hold this block or others under the cap. */
     private void copyReplica(WorkerInfo target, List<Holder> sources) {
       List<WorkerInfo> unlistedWorkers =
-          targets.listWorkersOfMachine(target).stream()
-              .filter(worker -> targets.findAnsweringWorker(worker.id()) != null)
-              .filter(worker -> !isListed(worker))
-              .toList();
+          selectUnlistedWorkers(targets.listWorkersOfMachine(target));
       if (unlistedWorkers.isEmpty()) {
         triedTargetIds.add(target.id());
         storeReplica(Objects.requireNonNull(holdersById.get(target.id())), sources);

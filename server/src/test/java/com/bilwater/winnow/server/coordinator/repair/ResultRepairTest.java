@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.error.WinnowException;
 import com.bilwater.winnow.protocol.api.JobState;
 import com.bilwater.winnow.protocol.api.ReplicaCheck;
@@ -24,6 +25,7 @@ import com.bilwater.winnow.server.coordinator.leader.LeaderHarness;
 import com.bilwater.winnow.server.coordinator.leader.LeaderHarness.ProcessState;
 import com.bilwater.winnow.server.policy.Timeouts;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,33 @@ class ResultRepairTest {
 
     assertEquals(List.of("d"), cluster.catalog.getResult(jobId).holderIds());
     assertNull(cluster.getStatus(jobId).reason());
+  }
+
+  @Test
+  void findsAReplicaOutsideTheManifestIfAllHoldersAreRemoved() throws IOException {
+    List<Reason> losses = recordLosses();
+    killWorkers("a", "b", "c");
+    getStore("d").blocksByJobId.putAll(getStore("a").blocksByJobId);
+    cluster.commitRecord(
+        new CatalogRecord.SetWorkerMode(List.of("a", "b", "c"), WorkerEntry.Mode.REMOVED));
+    // The new leader repeats the repair before the first heartbeat of d.
+    cluster.failOver();
+    cluster.advanceTime(2_000);
+
+    assertEquals(List.of(), losses);
+    assertEquals(List.of("d"), cluster.catalog.getResult(jobId).holderIds());
+  }
+
+  @Test
+  void findsAReplicaOutsideTheManifestIfEveryHolderLacksIt() {
+    List<Reason> losses = recordLosses();
+    getStore("d").blocksByJobId.putAll(getStore("a").blocksByJobId);
+    List.of("a", "b", "c").forEach(workerId -> getStore(workerId).blocksByJobId.clear());
+    cluster.startWorker("a");
+    cluster.advanceTime(2_000);
+
+    assertEquals(List.of(), losses);
+    assertReplicaCount(3);
   }
 
   @Test
@@ -510,6 +539,18 @@ class ResultRepairTest {
     cluster.advanceTime(2_000);
     assertNull(cluster.getStatus(jobId).reason());
     assertQuarantined("a");
+  }
+
+  /** Returns a list that receives the loss of every later repair that reports one. */
+  private List<Reason> recordLosses() {
+    List<Reason> losses = new ArrayList<>();
+    cluster.appendListener =
+        record -> {
+          if (record instanceof CatalogRecord.FinishRepair repair && repair.loss() != null) {
+            losses.add(repair.loss());
+          }
+        };
+    return losses;
   }
 
   private void assertQuarantined(String... expectedWorkerIds) {
