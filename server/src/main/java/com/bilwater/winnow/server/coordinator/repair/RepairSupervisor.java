@@ -431,7 +431,7 @@ public final class RepairSupervisor {
   private void repairReplicas(
       JobLease lease, ResultManifest manifest, Set<String> workerIds, RepairState state) {
     ResultRepair.Mode mode = selectMode(lease.jobId());
-    Consumer<ResultRepair.Outcome> onCommitted =
+    Consumer<RepairOutcome> onCommitted =
         mode == ResultRepair.Mode.AUDIT ? audit.createOutcomeConsumer(lease.jobId()) : _ -> {};
     ResultRepair repair =
         new ResultRepair(
@@ -460,9 +460,9 @@ public final class RepairSupervisor {
 
   private void commitOutcome(
       JobLease lease,
-      ResultRepair.Outcome outcome,
+      RepairOutcome outcome,
       RepairState state,
-      Consumer<ResultRepair.Outcome> onCommitted) {
+      Consumer<RepairOutcome> onCommitted) {
     ResultManifest.Replicas unavailableBlock = outcome.unavailableBlock();
     long nowMillis = environment.getTimeMillis();
     state.lossDeadlineMillis =
@@ -503,7 +503,7 @@ public final class RepairSupervisor {
   }
 
   /** A manifest omits a holder after a read error, so a silent worker may have any block. */
-  private static @Nullable Reason describeLoss(ResultRepair.Outcome outcome) {
+  private static @Nullable Reason describeLoss(RepairOutcome outcome) {
     ResultManifest.Replicas block = outcome.unavailableBlock();
     if (block == null) {
       return null;

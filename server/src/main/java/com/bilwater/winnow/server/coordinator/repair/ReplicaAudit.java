@@ -192,12 +192,12 @@ public final class ReplicaAudit {
    * Returns the consumer for the committed outcome of a repair that starts now and reads every
    * replica. That repair does not satisfy a later start of the check.
    */
-  Consumer<ResultRepair.Outcome> createOutcomeConsumer(long jobId) {
+  Consumer<RepairOutcome> createOutcomeConsumer(long jobId) {
     long repairStartCount = startCount;
     return outcome -> recordOutcome(jobId, outcome, repairStartCount);
   }
 
-  private void recordOutcome(long jobId, ResultRepair.Outcome outcome, long repairStartCount) {
+  private void recordOutcome(long jobId, RepairOutcome outcome, long repairStartCount) {
     if (repairStartCount == startCount) {
       pendingJobIds.remove(jobId);
     }

@@ -67,24 +67,6 @@ final class ResultRepair {
     FALLBACK
   }
 
-  /**
-   * What a repair has found.
-   *
-   * @param changedBlocks the blocks whose holders differ from the manifest's: those that confirmed
-   *     the block or, if it is unavailable, the former holders that may still have it
-   * @param unavailableBlock a block that no worker confirmed, if possible one without any holder.
-   *     Its holders include those that cannot read it
-   * @param damagedReplicaCount the replicas of the previous manifest that were absent or corrupt
-   * @param drainingProcesses the draining workers that answered every request, and have no file of
-   *     an unavailable block, or that a block needs and the manifest omits
-   */
-  record Outcome(
-      List<Replicas> changedBlocks,
-      @Nullable Replicas unavailableBlock,
-      long verifiedReplicaCount,
-      long damagedReplicaCount,
-      Set<WorkerProcess> drainingProcesses) {}
-
   private final JobLease lease;
   private final Mode mode;
   private final RepairCap cap;
@@ -92,7 +74,7 @@ final class ResultRepair {
   private final LeaderEnvironment environment;
   private final ReplicaTargets targets;
   private final Executor laterSteps;
-  private final Consumer<Outcome> onOutcome;
+  private final Consumer<RepairOutcome> onOutcome;
   private final Map<String, Holder> holdersById = new LinkedHashMap<>();
   private final List<Replicas> blocks;
   private final ReplicaInventory inventory;
@@ -129,7 +111,7 @@ final class ResultRepair {
       LeaderEnvironment environment,
       ReplicaTargets targets,
       Executor laterSteps,
-      Consumer<Outcome> onOutcome) {
+      Consumer<RepairOutcome> onOutcome) {
     this.lease = lease;
     this.mode = mode;
     this.environment = environment;
@@ -163,7 +145,7 @@ final class ResultRepair {
     if (!finished) {
       finished = true;
       onOutcome.accept(
-          new Outcome(
+          new RepairOutcome(
               changedBlocks,
               unavailableBlock,
               verifiedReplicaCount,
