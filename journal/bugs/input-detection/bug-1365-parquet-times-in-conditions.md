@@ -14,3 +14,5 @@ If the inspected part declares no unit, then those of the other parts are not co
 **Tests.** `RowConditionTest.comparesParquetTimesInTheirPrecision` and `refusesALimitOnDurationsOfDifferentUnits`, and the column `clock` in its comparison with DuckDB.
 
 **Cost.** One appended component in the stored layout.
+
+**Report 1415.** A model tester found that a part with another unit also refuses the job if another condition rejects all its rows. That stays, because the manual requires the parts to agree, and a row group's statistics would otherwise decide the refusal.

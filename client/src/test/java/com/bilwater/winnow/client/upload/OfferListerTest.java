@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.core.error.Reason;
 import com.bilwater.winnow.core.input.SealHeader;
+import com.bilwater.winnow.core.job.InputOptions;
 import com.bilwater.winnow.core.job.JobSpec;
 import com.bilwater.winnow.core.job.JobSpecBuilder;
 import com.bilwater.winnow.protocol.api.UploadOffer;
@@ -15,11 +16,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfferListerTest {
   @TempDir Path directory;
@@ -150,6 +153,31 @@ class OfferListerTest {
     Files.delete(part);
     assertThat(lister.renewOffer(offer, failure).failure().code())
         .isEqualTo(ErrorCode.INPUT_CHANGED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1444: a renewal compares every partition",
+      withExceptions = AssertionError.class)
+  void renewsAnOfferAlthoughAnExcludedPartitionHasGrown() throws Exception {
+    Path selected = Files.createDirectory(directory.resolve("day=1")).resolve("a.csv");
+    Path excluded = Files.createDirectory(directory.resolve("day=2")).resolve("a.csv");
+    Files.writeString(selected, "1,2\n");
+    Files.writeString(excluded, "1,2\n");
+    JobSpec job =
+        JobSpec.builder("msf", directory.toString())
+            .inputOptions(InputOptions.builder().where(List.of("day = 1")).build())
+            .build();
+    OfferLister lister = new OfferLister(job, true);
+    UploadOffer offer = lister.findOffer();
+
+    // Inode change times have the resolution of a clock tick.
+    Thread.sleep(50);
+    Files.setLastModifiedTime(selected, Files.getLastModifiedTime(selected));
+    Files.writeString(excluded, "1,2\n3,4\n");
+
+    assertThat(lister.renewOffer(offer, new Reason(ErrorCode.INPUT_CHANGED, "")).failure())
+        .isNull();
   }
 
   @Test
