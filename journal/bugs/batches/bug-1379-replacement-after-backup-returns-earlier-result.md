@@ -17,4 +17,6 @@ With `--retry-failed`, a submission first compares the input, and a changed inpu
 
 **Tests.** `BackupIT.keepsBatchOutputOfAReplacementAfterTheBackup`. `BackupIT.returnsNoResultThatWasReplacedAfterTheBackup` uses `run`, and is expected to fail.
 
-**Bugs 1454 and 1455,** found by a model tester of that fix. It also refused `--retry-failed` with another location or option, and a replacement whose tables equal the earlier ones. Neither can return a stale result, so both pass now.
+**Bugs 1454 and 1455,** found by a model tester of that fix. It also refused `--retry-failed` with another location or option, and a replacement whose tables equal the earlier ones. The second passes now.
+Letting the first pass was undone: if its input was gone, the failed batch rewrote the manifest, and the next one wrote the stale result and deleted the corrected one (bug 1471).
+So 1454 is open, and `BackupIT.replacesAJobAgainFromAnotherLocationAfterARestore` is expected to fail.

@@ -31,9 +31,9 @@ record StaleResultCheck(
               throw new WinnowException(
                   ErrorCode.OUTPUT_CHANGED,
                   ("--output has the result of job %s (%s), which replaced job %s, but the catalog"
-                          + " has lost that replacement, as after a restore. The output is"
-                          + " unchanged. Keep it, add --retry-failed if the newer input exists,"
-                          + " or use another --request-id or --output")
+                       + " has lost that replacement, as after a restore. The output is unchanged."
+                       + " Keep it, add --retry-failed if the newer input exists under the same"
+                       + " options, or use another --request-id or --output")
                       .formatted(entry.id(), entry.name(), job.id()));
             }
           }
@@ -52,9 +52,9 @@ record StaleResultCheck(
       return false;
     } catch (WinnowException e) {
       return switch (e.getCode()) {
-        // A submission with other options cannot attach to that job either.
-        case INPUT_CHANGED, REQUEST_ID_CONFLICT -> true;
-        case OUTPUT_CHANGED -> false;
+        case INPUT_CHANGED -> true;
+        // With other options, the batch would rewrite the manifest even if their input is gone.
+        case OUTPUT_CHANGED, REQUEST_ID_CONFLICT -> false;
         default -> throw e;
       };
     }

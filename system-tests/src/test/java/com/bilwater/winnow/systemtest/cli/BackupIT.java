@@ -12,8 +12,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The documented backup and restore, on a local cluster of real processes. */
@@ -175,9 +173,20 @@ class BackupIT {
     assertThat(repeatLostReplacement(false)).contains("7,8,2.5");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"edges.csv", "moved.csv"})
-  void keepsBatchOutputOfAReplacementAfterTheBackup(String newSourceName) throws Exception {
+  @Test
+  void keepsBatchOutputOfAReplacementAfterTheBackup() throws Exception {
+    assertBatchOutputIsKeptUntilReplaced("edges.csv");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1454: the check cannot compare an input under other options",
+      withExceptions = AssertionError.class)
+  void replacesAJobAgainFromAnotherLocationAfterARestore() throws Exception {
+    assertBatchOutputIsKeptUntilReplaced("moved.csv");
+  }
+
+  private void assertBatchOutputIsKeptUntilReplaced(String newSourceName) throws Exception {
     CommandRunner runner = CommandRunner.create(directory);
     runner.runWinnow(
         0, "cluster up cluster --workers 2 --coordinators 1 --worker-option warm-up=false");
