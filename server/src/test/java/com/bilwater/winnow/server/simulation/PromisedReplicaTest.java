@@ -7,6 +7,7 @@ import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,6 +192,27 @@ class PromisedReplicaTest extends ScriptedScenario {
     loop.advanceTime(28_000);
 
     assertThat(countBlocksWithHolders(inputBlocks, 3)).isEqualTo(thirdReplicaCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 150", "40, 400", "40, 1100", "64, 400"})
+  void failedCopiesDoNotReduceTheDeficitThatAnEvictionCovers(long deficitMib, int copyDelayMillis) {
+    List<SimulatedBlock> inputBlocks = loseTwoHoldersBesideFullDisks(deficitMib << 20, true);
+    List<List<SimulatedWorker>> initialHolders = inputBlocks.stream().map(this::getHolders).toList();
+    cluster.network.delayRule =
+        (_, _, message) -> message instanceof BlockMessage.StoreBlock ? copyDelayMillis : 0;
+    loop.advanceTime(55_000);
+
+    List<SimulatedWorker> evictingWorkers = new ArrayList<>();
+    for (int index = 0; index < inputBlocks.size(); index++) {
+      List<SimulatedWorker> holders = getHolders(inputBlocks.get(index));
+      initialHolders.get(index).stream()
+          .filter(worker -> !holders.contains(worker))
+          .forEach(evictingWorkers::add);
+    }
+    assertThat(evictingWorkers.stream().map(worker -> worker.disk.getSignedFreeBytes()))
+        .isNotEmpty()
+        .allMatch(freeBytes -> freeBytes >= 0);
   }
 
   /** Returns the input blocks. Each disk must free {@code deficitBytes} before it has room. */

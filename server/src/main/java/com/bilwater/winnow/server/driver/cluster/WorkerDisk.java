@@ -28,6 +28,9 @@ public final class WorkerDisk {
   /** The bytes that must be deleted before the disk has any space, by the same report. */
   private long deficitBytes;
 
+  /** Whether a write has failed for lack of space, or a replica was removed, since that report. */
+  private boolean reportOutdated;
+
   /**
    * Whether the last write failed for lack of space. A disk quota does not show in the free bytes.
    */
@@ -44,6 +47,7 @@ public final class WorkerDisk {
   public void addReplicas(int addedCount, long addedBytes) {
     replicaCount += addedCount;
     storedBytes += addedBytes;
+    reportOutdated |= addedBytes < 0;
   }
 
   public void addPlannedBlocks(int addedCount, long addedRecords) {
@@ -80,6 +84,12 @@ public final class WorkerDisk {
   public void recordFreeBytes(long freeBytes) {
     limitBytes = storedBytes + Math.max(0, freeBytes);
     deficitBytes = Math.max(0, -freeBytes);
+    reportOutdated = false;
+  }
+
+  /** Returns whether {@link #getMissingBytes} may count the bytes of failed copies as freed. */
+  public boolean isReportOutdated() {
+    return reportOutdated;
   }
 
   /** Returns the bytes that must be deleted before {@code byteCount} more fit, if positive. */
@@ -108,6 +118,7 @@ public final class WorkerDisk {
 
   void recordLackOfSpace(long nowMillis) {
     recordFreeBytes(-Math.max(0, getMissingBytes(0)));
+    reportOutdated = true;
     failing = true;
     recordWriteFailure(nowMillis);
   }

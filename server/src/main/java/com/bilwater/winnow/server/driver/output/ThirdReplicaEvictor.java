@@ -180,6 +180,10 @@ public final class ThirdReplicaEvictor {
   /** Returns the candidates that make room for {@code block} on {@code worker}, or else none. */
   private List<Eviction> chooseEvictions(
       Block block, WorkerState worker, List<Eviction> candidates) {
+    // Deleting a failed copy frees nothing. A recent disk failure makes the driver poll the worker.
+    if (context.hasRecentDiskFailure() && worker.disk.isReportOutdated()) {
+      return List.of();
+    }
     MachineLedger machine = worker.getMachine();
     long missingRecords =
         block.getCappedRecords()
