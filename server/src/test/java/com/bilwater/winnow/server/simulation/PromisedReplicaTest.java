@@ -7,6 +7,9 @@ import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
+import com.bilwater.winnow.core.error.ErrorCode;
+import com.bilwater.winnow.server.driver.cluster.DriverContext;
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -213,6 +216,24 @@ class PromisedReplicaTest extends ScriptedScenario {
     assertThat(evictingWorkers.stream().map(worker -> worker.disk.getSignedFreeBytes()))
         .isNotEmpty()
         .allMatch(freeBytes -> freeBytes >= 0);
+  }
+
+  /** On a real disk, a copy that does not fit takes the space of the others before it fails. */
+  @Test
+  void evictedSpaceReceivesOnlyTheCopiesThatFit() {
+    loseTwoHoldersBesideFullDisks(20 << 20, true);
+    List<SimulatedWorker> survivors = cluster.getWorkers().stream().filter(worker -> worker.disk.getSignedFreeBytes() < 0).toList();
+    Predicate<SimulatedWorker> hasSpace = worker -> survivors.contains(worker) && worker.disk.getFreeBytes() > 0;
+    waitUntil("an eviction frees space", () -> cluster.getWorkers().stream().anyMatch(hasSpace));
+    SimulatedWorker target = cluster.getWorkers().stream().filter(hasSpace).findFirst().orElseThrow();
+    sentMessages.clear();
+    loop.advanceTime(5000);
+
+    assertThat(sentMessages)
+        .filteredOn(sent -> sent.source().equals(target.address))
+        .extracting(SentMessage::message)
+        .anyMatch(reply -> reply instanceof BlockMessage.StoreOutcome outcome && outcome.stored())
+        .noneMatch(reply -> DriverContext.hasCode(reply, ErrorCode.INSUFFICIENT_DISK));
   }
 
   /** Returns the input blocks. Each disk must free {@code deficitBytes} before it has room. */

@@ -6,6 +6,7 @@ import com.bilwater.winnow.server.storage.replication.StoreLatency;
 /** What one job stores on one worker's disk, and whether more would fit. */
 public final class WorkerDisk {
   public static final long FAILURE_BACKOFF_MILLIS = 2000;
+  private static final long EVICTION_RESERVATION_MILLIS = 10_000;
 
   private int replicaCount;
   private long writeCount;
@@ -38,6 +39,7 @@ public final class WorkerDisk {
 
   private long unwritableUntilMillis = Long.MIN_VALUE;
   private long slowUntilMillis = Long.MIN_VALUE;
+  private long reservedUntilMillis = Long.MIN_VALUE;
 
   WorkerDisk(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -110,6 +112,16 @@ public final class WorkerDisk {
   /** Returns whether there is expected to be no space for a block of the largest size. */
   public boolean isFull() {
     return estimateFreeBytes() < WriteGrant.BLOCK_BYTES;
+  }
+
+  /** Reserves the space that an eviction frees for the copies that fit in it. */
+  public void recordEviction(long nowMillis) {
+    reservedUntilMillis = nowMillis + EVICTION_RESERVATION_MILLIS;
+  }
+
+  /** Such a copy would fill the space before it fails, so that those which fit would fail too. */
+  public boolean exceedsEvictedSpace(long byteCount, long nowMillis) {
+    return nowMillis < reservedUntilMillis && getMissingBytes(byteCount) > 0;
   }
 
   public boolean isFailing() {

@@ -445,6 +445,7 @@ public final class Replicator {
     return pending.copyCount
             >= (block.accepted ? MAX_REPAIR_COPIES_PER_WORKER : MAX_COPIES_PER_WORKER)
         || getSentBytes(block).getOrDefault(worker, 0L) >= MAX_COPY_BYTES_PER_LINK
+        || worker.disk.exceedsEvictedSpace(block.info.byteCount(), context.getTimeMillis())
         || (worker.isFallbackTarget()
             && pending.copyCount > 0
             && pending.copyBytes + block.info.byteCount() > WriteGrant.BLOCK_BYTES);

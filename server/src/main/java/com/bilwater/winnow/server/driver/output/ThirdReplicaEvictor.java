@@ -133,6 +133,7 @@ public final class ThirdReplicaEvictor {
             .keySet()
             .removeIf(worker -> worker.getMachine().equals(target.getMachine()));
         writeCountsAtEviction.put(target, target.disk.getWriteCount());
+        target.disk.recordEviction(context.getTimeMillis());
         evictions.forEach(this::startEviction);
       }
     }
