@@ -13,3 +13,18 @@ The same holds for a deficit that the file system does not report, such as used 
 
 **Tests.** `PromisedReplicaTest.disksBelowTheirHeadroomEvictEnoughThirdReplicasOrNone`, `deficitThatThirdReplicasCoverYieldsSecondReplicas` and `deficitThatExceedsTheThirdReplicasEvictsNone` fail without the reported deficit.
 On real processes, the tester's script evicted 5 third replicas on the one disk where they covered the deficit, and repaired 2 blocks. The old code evicted 3 and repaired none.
+
+## Find 1435: two further causes
+
+A model tester still saw the symptom in 2 of 5 runs after that fix. Traces of the driver's disk accounting on real processes showed two causes.
+
+**Failed copies cancelled the deficit.** A report counts the copies in flight as stored. When they failed and were deleted, their bytes seemed freed until the next report, about 100 ms later.
+Within 2 s of a disk failure, while the driver polls the workers, the evictor now skips a disk that has had a failed write or a deletion since its last report.
+`failedCopiesDoNotReduceTheDeficitThatAnEvictionCovers` fails without that.
+
+**Larger copies took the freed space.** With the first change alone, 1 of 9 runs freed 7.3 MB and repaired nothing. Copies of 8.4 MB were sent with one of 3.7 MB, filled the disk, and all failed at every retry.
+For 10 s after an eviction, the disk now gets only copies that fit. `evictedSpaceReceivesOnlyTheCopiesThatFit` fails without that.
+
+**Cost.** An eviction can wait for one more report, and a copy that does not fit can wait 10 s for its next attempt on that disk.
+
+**Result.** With both changes, 7 of 9 runs evicted on one disk and repaired 1 to 3 blocks, and 2 evicted nothing. No other disk lost a replica.

@@ -3,15 +3,15 @@ package com.bilwater.winnow.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.protocol.api.SettingsOverrides;
 import com.bilwater.winnow.protocol.message.BlockMessage;
 import com.bilwater.winnow.server.coordinator.catalog.CatalogRecord;
 import com.bilwater.winnow.server.coordinator.catalog.LogTime;
-import com.bilwater.winnow.core.error.ErrorCode;
 import com.bilwater.winnow.server.driver.cluster.DriverContext;
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -201,7 +201,8 @@ class PromisedReplicaTest extends ScriptedScenario {
   @CsvSource({"40, 150", "40, 400", "40, 1100", "64, 400"})
   void failedCopiesDoNotReduceTheDeficitThatAnEvictionCovers(long deficitMib, int copyDelayMillis) {
     List<SimulatedBlock> inputBlocks = loseTwoHoldersBesideFullDisks(deficitMib << 20, true);
-    List<List<SimulatedWorker>> initialHolders = inputBlocks.stream().map(this::getHolders).toList();
+    List<List<SimulatedWorker>> initialHolders =
+        inputBlocks.stream().map(this::getHolders).toList();
     cluster.network.delayRule =
         (_, _, message) -> message instanceof BlockMessage.StoreBlock ? copyDelayMillis : 0;
     loop.advanceTime(55_000);
@@ -222,10 +223,15 @@ class PromisedReplicaTest extends ScriptedScenario {
   @Test
   void evictedSpaceReceivesOnlyTheCopiesThatFit() {
     loseTwoHoldersBesideFullDisks(20 << 20, true);
-    List<SimulatedWorker> survivors = cluster.getWorkers().stream().filter(worker -> worker.disk.getSignedFreeBytes() < 0).toList();
-    Predicate<SimulatedWorker> hasSpace = worker -> survivors.contains(worker) && worker.disk.getFreeBytes() > 0;
+    List<SimulatedWorker> survivors =
+        cluster.getWorkers().stream()
+            .filter(worker -> worker.disk.getSignedFreeBytes() < 0)
+            .toList();
+    Predicate<SimulatedWorker> hasSpace =
+        worker -> survivors.contains(worker) && worker.disk.getFreeBytes() > 0;
     waitUntil("an eviction frees space", () -> cluster.getWorkers().stream().anyMatch(hasSpace));
-    SimulatedWorker target = cluster.getWorkers().stream().filter(hasSpace).findFirst().orElseThrow();
+    SimulatedWorker target =
+        cluster.getWorkers().stream().filter(hasSpace).findFirst().orElseThrow();
     sentMessages.clear();
     loop.advanceTime(5000);
 
