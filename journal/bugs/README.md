@@ -280,7 +280,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1376](batches/bug-1376-lost-replacement-returns-earlier-result.md): After a restore, a repetition returns the result whose replacement was pending
 - [1377](batches/bug-1377-reuse-input-restarts-replacement.md): `--reuse-input` restarts a pending replacement
 - [1378](batches/bug-1378-dropped-partition-counts-as-change.md): A table's dropped partition counts as a change (open)
-- [1379](batches/bug-1379-replacement-after-backup-returns-earlier-result.md): After a restore, a repetition returns a result that was replaced after the backup (fixed for `batch`, otherwise open) (partly open)
+- [1379](batches/bug-1379-replacement-after-backup-returns-earlier-result.md): After a restore, a repetition returns a result that was replaced after the backup (partly open)
 - [1424](batches/bug-1424-exposed-link-passes-replacement.md): A symbolic link that a lost mount exposes passes for a restored part
 
 ## listings (48)
