@@ -283,7 +283,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1379](batches/bug-1379-replacement-after-backup-returns-earlier-result.md): After a restore, a repetition returns a result that was replaced after the backup (partly open)
 - [1424](batches/bug-1424-exposed-link-passes-replacement.md): A symbolic link that a lost mount exposes passes for a restored part
 
-## listings (48)
+## listings (49)
 
 **Invariant.** A job reads each part of its input exactly once, and all parts are of one version.
 
@@ -335,6 +335,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [1441](listings/bug-1441-other-condition-replaces-job.md): Another condition replaces a job whose input is unchanged
 - [1442](listings/bug-1442-deleted-partition-of-upload.md): The deleted partition of an upload counts as a change
 - [1444](listings/bug-1444-renewal-compares-excluded-partitions.md): A growing excluded partition keeps an upload from starting again (open)
+- [1472](listings/bug-1472-other-condition-replaces-upload.md): Another condition replaces an upload whose excluded partitions have changed (open)
 
 ## health (37)
 

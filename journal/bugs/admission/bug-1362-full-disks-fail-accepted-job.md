@@ -26,3 +26,6 @@ Nothing moves retained results: `ResultSpaceTest.retainedResultsLeaveRoomForTheR
 
 **Tests.** All 12 cases of `DiskWaitTest` fail without the unlimited wait. On real processes with a `wait-timeout` of 15 s, a job survived 60 s with all 4 disks full, and with 2 of them, and then published the right digests. The old code failed it with all 4 full.
 Of three such jobs, the newest two failed in turn, and the oldest succeeded once the disks had space.
+
+**Bug 1461,** found by a model tester of the fix of bug 1433, is a case of the open part. A reload from an overwritten source also waits for space, because its digest is unknown until then.
+So the leader may fail an intact job instead, and both are lost, as before these fixes. Not tried: letting the leader prefer a job that lacks a block. It has no test of its own.

@@ -12,3 +12,4 @@ Its files are also pruned by their bounds, so it counted as gone, and the repeti
 **Not tried.** Counting the table as gone only if no file was pruned by its bounds.
 
 **Test.** `ExcludedPartitionIT.attachesAfterTheSelectedPartitionOfATableIsDropped` is expected to fail.
+Its move to that class at first lost a line of its set-up, so it failed too early, which a model tester noticed (1474).

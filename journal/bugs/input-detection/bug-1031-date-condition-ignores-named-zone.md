@@ -30,3 +30,4 @@ Eleven pairs in `RowConditionTest`, and its `refusesATimeWhoseZoneResemblesALabe
 Common extensions such as `.bz2`, and counters such as `-0001`, were refused; they are now neutral. Eleven new cases of `RowConditionTest` failed before.
 That fix refused labels with an address, a port or a time without a suffix, such as `2027-01-08_backup_02-00-00` (bug 1451). Only a valid clock counts now, and a label before it only if it has a zone's abbreviation.
 Digits without separators after a label are a time only before such an abbreviation or an offset, as in `2027-01-07 Thu 2330 EST`; otherwise they cannot be told from a counter.
+A further tester found that offsets and names such as `America/New_York` before the clock were dropped with the label (bug 1473); they count as zones now. Any other word there stays a label, which the manual states.

@@ -30,7 +30,9 @@ final class TextComparison {
               + "([01][0-9]|2[0-4]|[0-9](?=[:h]|[-._]?[0-9]{2}(?![0-9])| ?[ap]\\.?m))");
 
   private static final Pattern ZONE_NAME =
-      Pattern.compile("(?<![A-Z])(?:[A-Z]{1,2}[SD]T|[CEW]ET)(?![A-Z])");
+      Pattern.compile(
+          "(?:UTC|GMT)[-+][0-9]|[A-Z][a-z]+/[A-Z]"
+              + "|(?<![A-Z])(?!TEST|HOST)(?:[A-Z]{1,2}[SD]T|[CEW]ET|[ECMP]T|MSK)(?![A-Z])");
 
   /**
    * A time of day after a label. A port or an IP address is none, and digits without separators are
@@ -40,9 +42,9 @@ final class TextComparison {
       Pattern.compile(
           "(?<![0-9])(?<![0-9][-._])(?:[01]?[0-9]|2[0-3])"
               + "(?::[0-5][0-9]|([-._])[0-5][0-9]\\1[0-5][0-9](?!\\1[0-9]{1,3}(?![0-9]))"
-              + "|(?:[0-5][0-9]){1,2}(?=[-_ ]?"
+              + "|(?:[0-5][0-9]){1,2}(?=[-_ ]?(?:"
               + ZONE_NAME
-              + "|[-+][01][0-9][034][05](?![0-9])))(?![0-9])");
+              + ")|[-+][01][0-9][034][05](?![0-9])))(?![0-9])");
 
   /** Digits with one separator, with units as in {@code 12h30}, or with neither. */
   private static final String CLOCK =

@@ -113,6 +113,22 @@ class ExcludedPartitionIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 1472: under another condition, all offered files are compared",
+      withExceptions = AssertionError.class)
+  void replacesNoUploadForAnotherConditionAfterAnExcludedPartitionIsAdded() throws Exception {
+    writePartition("d1", "1,2,5");
+    writePartition("d2", "2,3,5");
+    String run =
+        "run msf --input %s --output %1$s.csv --request-id %1$s --upload --where day="
+            .formatted(name);
+    runJob(run + "d1");
+    writePartition("d3", "3,4,5");
+
+    runOnCluster(1, run + "d2 --retry-failed");
+  }
+
+  @Test
   void attachesAfterTheSelectedPartitionOfAnUploadIsDeleted() throws Exception {
     writePartition("d1", "1,2,5");
     writePartition("d2", "2,3,5");
@@ -129,6 +145,7 @@ class ExcludedPartitionIT {
       value = "Bug 1378: a table without selected files may also have been updated",
       withExceptions = AssertionError.class)
   void attachesAfterTheSelectedPartitionOfATableIsDropped() throws Exception {
+    server.addImmutablePrefix(name + "/day=");
     Path table = Path.of("../formats/src/test/resources/tables/delta");
     for (Path file : listFiles(table)) {
       server.putObject(name + "/" + table.relativize(file), Files.readAllBytes(file));
