@@ -90,5 +90,7 @@ Each series alternated two commits four times on an idle EPYC of 32 cores, with 
 | 1838b468 | 10.58, 12.21, 10.80, 10.91 | 9.39, 10.69, 10.25, 11.06 | |
 | 61420fb2 | 11.23, 10.10, 11.08, 10.39 | 9.60, 10.36, 10.66, 9.11 | 144.7; 136.8 |
 | 99d5f0d5 | 10.16, 11.42, 9.95, 11.47 | 9.90, 10.34, 9.74, 11.36 | 144.1; 136.0 |
+| 61420fb2, three pairs | 10.69, 10.40, 10.63 | 9.53, 8.95, 10.07 | |
+| ed9f2734 | 11.83, 10.05, 9.92 | 10.57, 10.29, 8.31 | |
 
 The medians of 99d5f0d5 are 1.005 and 1.014 times those of 61420fb2. One commit's runs vary by 11 to 17%, so a cost of a few percent would not show. That night has no conditions, names or faults, which most of those fixes concern.

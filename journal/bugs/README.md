@@ -3,7 +3,7 @@
 Each file records one bug of releases 1.0.0 to 4.0.0, or of a fix: who found it, how it showed, its cause, its fix, its test and the cost.
 A model assigned the mechanisms from the titles. After a mechanism's third bug, review its design before patching it.
 
-## replicas (47)
+## replicas (48)
 
 **Invariant.** Confirmed data keeps its replicas, and a replica counts only while its holder confirms it.
 
@@ -54,6 +54,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [R10](replicas/bug-r10-churn-on-large-clusters.md): A driver of over 600 workers never detects churn
 - [1151](replicas/bug-1151-third-replicas-block-second.md): Third replicas leave no room for second ones
 - [1272](replicas/bug-1272-eviction-ignores-headroom.md): Third replicas are evicted without a gain on completely full disks
+- [1462](replicas/bug-1462-corruption-makes-eviction-futile.md): Beside corrupt replicas, an eviction can free too little (open)
 
 ## s3-output (42)
 

@@ -119,13 +119,15 @@ class ExcludedPartitionIT {
   void replacesNoUploadForAnotherConditionAfterAnExcludedPartitionIsAdded() throws Exception {
     writePartition("d1", "1,2,5");
     writePartition("d2", "2,3,5");
+    // The client runs in the input's directory, so that the workers cannot see this location.
+    CommandRunner client = CommandRunner.create(directory.resolve(name));
     String run =
-        "run msf --input %s --output %1$s.csv --request-id %1$s --upload --where day="
-            .formatted(name);
-    runJob(run + "d1");
+        "submit msf --input /proc/self/cwd/day=*/0.csv --request-id %s --cluster %s --where day="
+            .formatted(name, directory.resolve("cluster"));
+    client.runWinnow(0, run + "d1");
     writePartition("d3", "3,4,5");
 
-    runOnCluster(1, run + "d2 --retry-failed");
+    client.runWinnow(1, run + "d2 --retry-failed");
   }
 
   @Test
