@@ -71,6 +71,7 @@ The bugs have their own [index by mechanism](bugs/README.md).
 | [independent-check-3](independent-check-3.md) | A model's check of the promises under dispatchers, exports and the early digest |
 | [independent-check-4](independent-check-4.md) | A model's check of the promises on the rebuilt engine, with zones, churn and the new job options |
 | [independent-check-5](independent-check-5.md) | A model's check of the promises of release 5.0.0, with a second checker and power losses |
+| [old-reproductions](old-reproductions.md) | The scripts of known bugs after the last fixes, and their adapted copies |
 | [manual](manual.md) | The manual's structure, its generated references, and what was cut |
 | [regressions-4](regressions-4.md) | The old reproductions on the designs of 4.0.0, and their adaptations |
 | [suspicions](suspicions.md) | A verdict on each suspected bug |

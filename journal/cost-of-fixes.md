@@ -82,7 +82,7 @@ The client still takes 6.0 to 6.9 instead of 5.0 to 6.2 CPU-seconds. The profile
 
 ## The later fixes of release 5.0.0
 
-Each series alternated two commits four times on an idle EPYC of 32 cores, with `bench/night --parts 200 --runs 2 --costs --seed 8127`. All runs exited with 0, and the second series also kept the lines that report every result as valid.
+Each pair of rows is a series that alternated two commits on an idle EPYC of 32 cores, with `bench/night --parts 200 --runs 2 --costs --seed 8127`. All runs exited with 0, and the later series also kept the lines that report every result as valid.
 
 | Commit | First night, s | Second night, s | Workers' median CPU-s: first; second |
 |---|---|---|---|
@@ -90,7 +90,10 @@ Each series alternated two commits four times on an idle EPYC of 32 cores, with 
 | 1838b468 | 10.58, 12.21, 10.80, 10.91 | 9.39, 10.69, 10.25, 11.06 | |
 | 61420fb2 | 11.23, 10.10, 11.08, 10.39 | 9.60, 10.36, 10.66, 9.11 | 144.7; 136.8 |
 | 99d5f0d5 | 10.16, 11.42, 9.95, 11.47 | 9.90, 10.34, 9.74, 11.36 | 144.1; 136.0 |
-| 61420fb2, three pairs | 10.69, 10.40, 10.63 | 9.53, 8.95, 10.07 | |
+| 61420fb2 | 10.69, 10.40, 10.63 | 9.53, 8.95, 10.07 | |
 | ed9f2734 | 11.83, 10.05, 9.92 | 10.57, 10.29, 8.31 | |
+| a2a81b1b | 10.12, 11.67, 10.71, 11.53 | 9.81, 10.94, 10.47, 10.96 | 148.7; 140.9 |
+| 2cf522e6 | 12.10, 12.67, 12.06, 10.40 | 10.64, 10.20, 10.06, 9.92 | 160.8; 137.5 |
 
-The medians of 99d5f0d5 are 1.005 and 1.014 times those of 61420fb2. One commit's runs vary by 11 to 17%, so a cost of a few percent would not show. That night has no conditions, names or faults, which most of those fixes concern.
+The medians of 99d5f0d5 are 1.005 and 1.014 times those of 61420fb2. Those of 2cf522e6 are 1.086 and 0.946 times those of a2a81b1b, with equal CPU time over the whole command (0.997).
+Its first nights were slower in three of four pairs, which neither shows nor rules out a cost. One commit's runs vary by 11 to 17%, so a cost of a few percent would not show. That night has no conditions, names or faults, which most of those fixes concern.

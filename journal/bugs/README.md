@@ -530,8 +530,8 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [540](memory/bug-540-wide-inspections.md): concurrent inspections of wide Parquet files exhaust the heap
 - [541](memory/bug-541-part-reads.md): remote reads of parts exhaust their holder's heap
 - [542](memory/bug-542-many-parts.md): concurrent jobs with many parts crash their hosts
-- [543](memory/bug-543-small-driver-host.md): a driver that was planned for large workers crashes a small host
-- [544](memory/bug-544-large-table-metadata.md): wide or large Delta tables crash workers or exceed their budget
+- [543](memory/bug-543-small-driver-host.md): a driver that was planned for large workers crashes a small host (partly open)
+- [544](memory/bug-544-large-table-metadata.md): wide or large Delta tables crash workers or exceed their budget (partly open)
 - [545](memory/bug-545-json-lines-members.md): one JSON Lines file crashes one worker after another
 - [546](memory/bug-546-oversized-stage-messages.md): a stage's message exceeds 8 MiB
 - [547](memory/bug-547-mapped-snapshot.md): a backup takes a TLS coordinator past its budget

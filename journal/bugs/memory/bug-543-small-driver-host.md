@@ -1,4 +1,4 @@
-# Bug 543: a driver that was planned for large workers crashes a small host
+# Bug 543: a driver that was planned for large workers crashes a small host (partly open)
 
 **Found by** model testers.
 
@@ -14,3 +14,6 @@ Without a larger healthy worker it continues, unless its load tasks or its manif
 **Tests.** `DriverHeapTest.movesASuccessorThatExceedsItsHost`. Both scripts pass, and their events show the moves.
 
 **Cost.** A move takes a heartbeat and a driver's start. A job that needs the larger workers only after planning loads its input again. `DriverProgress` has a further component.
+
+**Open.** On 2cf522e6 and heavily overloaded cores, the failover script once ended the small host with `OutOfMemoryError`. The driver then moved to a large worker, and the job continued.
+One further run each on that commit and on a2a81b1b passed. There was no heap dump, so the cause is unknown, and no test shows it.

@@ -1,4 +1,4 @@
-# Bug 544: wide or large Delta tables crash workers or exceed their budget
+# Bug 544: wide or large Delta tables crash workers or exceed their budget (partly open)
 
 **Found by** a model tester.
 
@@ -16,3 +16,7 @@
 The third script writes a partitioned checkpoint without `partitionValues`, which is now refused. A copy that adds them passes with a peak of 230,236 KiB.
 
 **Cost.** A worker of 256 MiB lists one table with large metadata at a time, and first repeats the requests up to its first large file.
+
+**Open.** On overloaded cores, the script for the wide table still ends a worker with `OutOfMemoryError`. With at least eight clusters on 8 to 15 cores, it did so in 9 of 30 runs on 2cf522e6 and in 6 of 44 on a2a81b1b, so the fixes between them may have made it likelier. With four clusters it did so in none of 20.
+Ten heap dumps have 2.6 to 4.8 MB of summaries of finished inspections, whose reservations end before the driver acknowledges them. Some also have up to 3 MB of requests that calls and their timers retain.
+No fix was tried. `TaskServiceTest.reservesALargeOutputUntilTheDriverHasAcknowledgedIt` is expected to fail.

@@ -49,7 +49,7 @@ public enum ErrorCode {
           + " `wait-timeout`.",
       "Check the S3 endpoint. `winnow result` downloads a result that was published."),
   OUTPUT_CHANGED(
-      "Another program or cluster replaced an output while the job wrote it, or before its"
+      "Another job, program or cluster replaced an output while the job wrote it, or before its"
           + " submission was repeated.",
       "Give each writer its own key. `winnow result` downloads the result."),
   ROUND_LIMIT_EXCEEDED(

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class TaskServiceTest {
@@ -49,6 +50,7 @@ class TaskServiceTest {
 
   private final CompletableFuture<AttemptContext> firstContext = new CompletableFuture<>();
   private JobLease lease = LEASE;
+  private byte[] summary = new byte[0];
 
   private TaskService service;
 
@@ -99,6 +101,21 @@ class TaskServiceTest {
 
     assertThat(startAttempt(1, 64).state()).isEqualTo(State.SUCCEEDED);
     assertThat(startedIds).containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 544: an attempt's reservation ends before its output is released",
+      withExceptions = AssertionError.class)
+  void reservesALargeOutputUntilTheDriverHasAcknowledgedIt() throws InterruptedException {
+    summary = new byte[256 << 10];
+    finishPermits.release();
+    startAttempt(1, 64, createWideWork());
+    while (queryAttempt(1).state() != State.SUCCEEDED) {
+      Thread.sleep(5);
+    }
+
+    assertThat(heap.getReservedBytes(HeapUse.ATTEMPTS)).isGreaterThanOrEqualTo(summary.length);
   }
 
   @Test
@@ -341,7 +358,7 @@ class TaskServiceTest {
         startedIds.add(context.getAttempt().attemptId());
         finishPermits.acquireUninterruptibly();
       }
-      return new TaskOutput(List.of(), new byte[0], context.getAttempt().attemptId());
+      return new TaskOutput(List.of(), summary, context.getAttempt().attemptId());
     }
   }
 }
