@@ -13,6 +13,7 @@ An earlier run on a2a81b1b had found [1401](bugs/memory/bug-1401-wide-parquet-do
 ## Adapted copies
 
 A fix made the set-up of each remaining script impossible. A model that wrote none of the fixes adapted them. Each copy shows its bug on the release that had it, and passed on 42ccf715.
+Another model compared them with the originals. It found them as strict, except that 551's pauses the holder at another moment, and that one of 24's would also pass without a download; its run had 30.
 
 | Bug | Why the original cannot set up | The copy |
 |---|---|---|

@@ -197,7 +197,7 @@ A model assigned the mechanisms from the titles. After a mechanism's third bug, 
 - [707](input-detection/bug-707-weight-column-ignored.md): A weight column is silently ignored
 - [1024](input-detection/bug-1024-rejected-row-decides-id-type.md): A row that `--where` rejects decides how the others are read
 - [1026](input-detection/bug-1026-json-candidates-ignore-partition.md): JSON Lines candidates lose their partition columns
-- [1031](input-detection/bug-1031-date-condition-ignores-named-zone.md): A date in `--where` ignores the offset of a time that names its zone
+- [1031](input-detection/bug-1031-date-condition-ignores-named-zone.md): A date in `--where` ignores the offset of a time that names its zone (partly open)
 - [1021](input-detection/bug-1021-untyped-columns-refuse-job.md): Bugs 1021 and 1027: A column without values in one part refuses the job
 - [1022](input-detection/bug-1022-first-part-decides-weight-limit.md): The first Parquet part's float width decides the weight limits of all parts
 - [1023](input-detection/bug-1023-rejected-parquet-row-refuses-job.md): In Parquet, a row that `--where` rejects refuses the job

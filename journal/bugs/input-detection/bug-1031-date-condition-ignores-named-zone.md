@@ -1,4 +1,4 @@
-# Bug 1031: A date in `--where` ignores the offset of a time that names its zone
+# Bug 1031: A date in `--where` ignores the offset of a time that names its zone (partly open)
 
 Found by a model tester.
 
@@ -31,3 +31,6 @@ Common extensions such as `.bz2`, and counters such as `-0001`, were refused; th
 That fix refused labels with an address, a port or a time without a suffix, such as `2027-01-08_backup_02-00-00` (bug 1451). Only a valid clock counts now, and a label before it only if it has a zone's abbreviation.
 Digits without separators after a label are a time only before such an abbreviation or an offset, as in `2027-01-07 Thu 2330 EST`; otherwise they cannot be told from a counter.
 A further tester found that offsets and names such as `America/New_York` before the clock were dropped with the label (bug 1473); they count as zones now. Any other word there stays a label, which the manual states.
+
+**Open.** A model that read the last fix found that `US/Eastern` before a time is still a label, and that in `_job_1001_MT_23-30-00_EST` the label passes for the clock. Labels such as `CT` are refused.
+Each of four changes to these patterns traded a wrong answer against a refusal, because a word before a time can be either. `RowConditionTest.refusesATimeAfterAnUnlistedZoneName` is expected to fail.

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares {@code --where} in each format with the same condition in DuckDB. */
 class RowConditionTest {
@@ -485,6 +486,16 @@ class RowConditionTest {
     assertThat(
             createProbes(value, "2027-01-05").addConditions("x >= text \"2027-01-02\"").readRows())
         .hasSize(value.startsWith("2027-01-02") ? 2 : 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1031: only listed notations of a zone count before a time",
+      withExceptions = AssertionError.class)
+  void refusesATimeAfterAnUnlistedZoneName() {
+    createProbes("2027-01-01 US/Eastern 23:30", "2027-01-05")
+        .addConditions("x >= 2027-01-02")
+        .assertRefused(ErrorCode.INVALID_PARAMETER, "may be a zone");
   }
 
   @ParameterizedTest

@@ -127,7 +127,8 @@ class ExcludedPartitionIT {
     client.runWinnow(0, run + "d1");
     writePartition("d3", "3,4,5");
 
-    client.runWinnow(1, run + "d2 --retry-failed");
+    assertThat(client.runWinnow(1, run + "d2 --retry-failed --json").readStdout())
+        .contains("REQUEST_ID_CONFLICT");
   }
 
   @Test
